@@ -78,7 +78,7 @@ export function RowChart({ columns, rows }: Props) {
   }, [JSON.stringify(columns)]);
 
   useEffect(() => {
-    const dated = () => sorted(rows, columns, []).filter(([time]) => time !== null);
+    const dated = () => sorted(rows, columns, []).filter(([time]) => isDated(time));
     const shown = overTime ? dated() : rows;
     labels.current = shown.map(([label]) => text(label));
     figures.current = shown.map((row) => plotted.map((at) => text(row[at])));
@@ -90,7 +90,7 @@ export function RowChart({ columns, rows }: Props) {
   });
 
   if (!plotted.length) return <Empty>There is no column of numbers to draw.</Empty>;
-  const undated = overTime ? rows.filter(([time]) => time === null).length : 0;
+  const undated = overTime ? rows.filter(([time]) => !isDated(time)).length : 0;
   const endless = rows.flatMap((row) => plotted.filter((at) => row[at] !== null && !isDrawable(row[at]))).length;
   return (
     <>
@@ -110,7 +110,7 @@ export function isSortable({ columns, order = [], has_hidden_order }: Item) {
 export function sorted(rows: Row[], columns: Column[], order: SortKey[]) {
   const keys = [...order, ...columns.map((_, column) => ({ column, descending: false, nulls_first: false }))];
   const readers = columns.map(
-    ({ type }) => EXACT_READERS[type] ?? (isNumeric(type) ? Number : isTemporal(type) ? Date.parse : String),
+    ({ type }) => EXACT_READERS[type] ?? (isNumeric(type) ? readNumber : isTemporal(type) ? readTime : String),
   );
   const compare = (a: Row, b: Row) => {
     for (const { column, descending, nulls_first } of keys) {
@@ -164,6 +164,19 @@ function options(
 
 function text(value: unknown) {
   return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+/** The engine sorts `NaN` after every number. */
+function readNumber(text: string): number {
+  return text === "NaN" ? Infinity : Number(text);
+}
+
+function readTime(text: string): number {
+  return text.endsWith("infinity") ? Number(text.replace("i", "I")) : Date.parse(text);
+}
+
+function isDated(time: unknown): boolean {
+  return time !== null && !text(time).endsWith("infinity");
 }
 
 function isDrawable(value: unknown): boolean {

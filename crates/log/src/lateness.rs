@@ -5,7 +5,7 @@
 //! both bounds in `docs/guides/time.md` follow. No gateway's clock and no other row affects the decision.
 
 pub(crate) use deltaflow_model::ADMISSION_WINDOW;
-use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Op, Table};
+use deltaflow_model::{Chunk, Code, CommitTime, Error, EventTime, Op, Table, is_infinite_time};
 use deltaflow_scalar::text::print_rfc3339;
 
 /// The event times that a table accepts at one moment.
@@ -18,12 +18,18 @@ pub(crate) struct Cutoffs<'a> {
 impl<'a> Cutoffs<'a> {
     /// The cutoffs for rows that are judged at `judged_at`. Both err towards accepting, wherever in the admission
     /// window the stamp falls. No delete is too early, since a row that was stored before the earliness was set must be
-    /// able to leave. Nor is one too late for its version, since it could always be sent without that.
+    /// able to leave. Nor is one too late for its version, since it could always be sent without that. No other
+    /// row may have an infinite event time, which the planner relies on.
     pub(crate) fn new(table: &'a Table, op: Op, judged_at: CommitTime) -> Self {
         let is_version = op == Op::Delete && table.versioning.is_some_and(|it| Some(it.column) == table.event_time);
         let oldest = table.oldest_accepted(judged_at).filter(|_| !is_version).unwrap_or(EventTime(i64::MIN));
         let newest = table.newest_accepted(judged_at).filter(|_| op != Op::Delete).unwrap_or(EventTime(i64::MAX));
-        Self { table, oldest, newest }
+        let margin = i64::from(op != Op::Delete);
+        Self {
+            table,
+            oldest: oldest.max(EventTime(i64::MIN + margin)),
+            newest: newest.min(EventTime(i64::MAX - margin)),
+        }
     }
 
     /// The cutoffs for upserts that are checked `now`, and that may be judged to be in time as late as `deadline`.
@@ -69,6 +75,9 @@ impl<'a> Cutoffs<'a> {
         } else {
             (Code::TooEarly, "after", self.newest, "earliness")
         };
+        if is_infinite_time(time.0) {
+            return Error::new(code, format!("an event time of \"{}\" cannot be {}", self.table.name, print(time)));
+        }
         let time = print(time);
         let cutoff = print(cutoff);
         let table = &self.table.name;

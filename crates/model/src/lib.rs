@@ -52,7 +52,7 @@ pub use rule_names::RuleNames;
 pub use size::{NARROW_ROW_BYTES, ranges_within, weight};
 pub use strings::Strings;
 pub use table::{Op, StoredExpr, Table, TableId, ViewId};
-pub use time::{ADMISSION_WINDOW, CommitTime, EventTime, round_time};
+pub use time::{ADMISSION_WINDOW, CommitTime, EventTime, is_infinite_time, round_time};
 pub use time_limits::{LATENESS_GRACE, TimeLimits};
 pub use types::{Element, Field, Layout, Type};
 pub use value::{Value, ValueRef, float_to_word, word_to_float};

@@ -74,6 +74,8 @@ pub struct Table {
     pub checks: BTreeMap<String, StoredExpr>,
     /// The `version_column`, and the hidden column among `fields` that comes with it.
     pub versioning: Option<Versioning>,
+    /// Whether the `event_time` was set after the table was created. Only then can a row have an infinite one.
+    pub has_gained_event_time: bool,
 }
 
 /// An expression in a table's definition.
@@ -135,6 +137,7 @@ impl Table {
             defaults: BTreeMap::new(),
             checks: BTreeMap::new(),
             versioning: None,
+            has_gained_event_time: false,
         }
     }
 

@@ -81,10 +81,19 @@ fn micros(span: Duration) -> i64 {
     span.as_micros().try_into().unwrap_or(i64::MAX)
 }
 
+/// Whether the word of a date or a timestamp stands for `infinity` or `-infinity`.
+#[inline]
+pub fn is_infinite_time(word: i64) -> bool {
+    word == i64::MAX || word == i64::MIN
+}
+
 /// Rounds a `timestamp` or a `time`, in microseconds, to so many decimals of a second. As in PostgreSQL, a half is
 /// rounded away from the year 2000 in a timestamp, and up in a time.
 pub fn round_time(micros: i64, ty: crate::Type, decimals: u8) -> i64 {
     const MICROS_TO_2000: i64 = 946_684_800_000_000;
+    if is_infinite_time(micros) {
+        return micros;
+    }
     let unit = 10_i64.pow(6_u32.saturating_sub(decimals.into()));
     let half = if ty == crate::Type::Time || micros >= MICROS_TO_2000 { unit / 2 } else { (unit - 1) / 2 };
     let raised = micros.saturating_add(half);

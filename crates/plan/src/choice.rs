@@ -16,7 +16,7 @@ use deltaflow_model::ViewId;
 use crate::Planner;
 use crate::lower::{LoweringContext, Sharing, SharingDemand, lower};
 use crate::parameterized::{ParameterizedPlan, choose_parameters, choose_thresholds, template_of, with_thresholds};
-use crate::prepare::prepare;
+use crate::prepare::prepare_view;
 use crate::statistics::{Margin, recorded_statistics, restricted, tables_to_measure};
 use crate::windows::{choose_schedules, windows_of};
 
@@ -257,7 +257,7 @@ fn parameterize(views: &[&NewView], parameters: Parameters) -> Option<(Parameter
 
 impl NewView {
     fn new(view: &Arc<View>) -> Self {
-        Self::prepared(view.id, prepare(&view.relation, None))
+        Self::prepared(view.id, prepare_view(&view.relation, None))
     }
 
     fn prepared(id: ViewId, relation: Relation) -> Self {

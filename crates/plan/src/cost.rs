@@ -14,7 +14,7 @@ use deltaflow_scalar::{Expr, work};
 
 use crate::Planner;
 use crate::lower::carries_errors;
-use crate::prepare::prepare;
+use crate::prepare::{prepare, prepare_view};
 
 /// The maximum number of `UNION ALL` branches once all shared inputs are expanded. A worker passes each branch's rows
 /// on separately, at about 1.2 kB a branch. A query that shares nothing reaches the limit on operators first.
@@ -37,7 +37,7 @@ pub fn check_cost(catalog: &Catalog, relation: &Relation, now: Option<CommitTime
     let relation = with_views_as_tables(relation);
 
     // In an ad-hoc query, `now()` is a constant if the cluster has one shard and advances if it has several. Try both.
-    let moving = prepare(&relation, None);
+    let moving = if now.is_some() { prepare(&relation, None) } else { prepare_view(&relation, None) };
     let fixed = now.map(|_| prepare(&relation, now)).filter(|fixed| *fixed != moving);
     if carries_errors(&moving) {
         work::grant(CARRYING_UNITS);

@@ -20,6 +20,7 @@ mod exprs;
 mod facts;
 mod failures;
 mod indexes;
+mod infinities;
 mod isolation;
 mod live_query;
 mod lookup;

@@ -8,7 +8,7 @@ use deltaflow_ir::{Edge, Fold, Framed, Node, NodeId, Operator, Relation, Statist
 use crate::Planner;
 use crate::cost::with_views_as_tables;
 use crate::facts::Facts;
-use crate::prepare::prepare;
+use crate::prepare::prepare_view;
 
 /// The most rows that a top-k may keep without a notice. A change reads them all, which at this size takes about as
 /// long as a statement does anyway.
@@ -42,7 +42,7 @@ const EVERY_PAIR: CostNotice = CostNotice {
 
 /// Returns the notices for a materialized view, whose query must have passed [`check_cost`](crate::check_cost).
 pub fn cost_notices(relation: &Relation) -> BTreeSet<CostNotice> {
-    let (graph, plans) = Planner::default().plan_unshared(prepare(&with_views_as_tables(relation), None));
+    let (graph, plans) = Planner::default().plan_unshared(prepare_view(&with_views_as_tables(relation), None));
     let nodes = graph.reachable(plans.iter().map(|plan| plan.rows.node));
     let is_grouping =
         |part: &&Relation| matches!(part.operator(), Operator::Aggregate { keys, .. } if !keys.is_empty());

@@ -12,13 +12,13 @@ use deltaflow_ir::{
 use deltaflow_model::{Code, CommitTime, Error, Result, Table, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::failures;
 use crate::indexes::{add_index, table_indexes};
 use crate::live_query::with_errors_as_rows;
 use crate::lower::{Lowered, LoweringContext, Sharing, lower};
 use crate::parameterized::ParameterizedPlan;
-use crate::prepare::prepare;
+use crate::prepare::{prepare, prepare_view};
 use crate::windows::share_schedules;
+use crate::{failures, infinities};
 
 /// The plans of all tables and materialized views. They depend only on the catalog that was last followed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -143,10 +143,11 @@ impl Planner {
             let choice = catalog.choices().find(|choice| choice.views().any(|chosen| chosen == id));
             let statistics = choice.map(|choice| choice.statistics.clone()).unwrap_or_default();
             let context = planner.context(Sharing::These(&nothing_shared), false, &statistics);
-            let alone = ParameterizedPlan::alone(prepare(relation, Some(now)));
+            let alone = ParameterizedPlan::alone(prepare_view(relation, Some(now)));
             let (graph, mut plans) = planner.plan_parameterized(&alone, context);
             planner.graph.import(&graph, plans[0].nodes());
             planner.add_guards(catalog, relation, &mut plans);
+            planner.add_checks(infinities::watches(catalog, relation), &mut plans);
             planner.plans.insert(id, plans.remove(0));
         }
         planner.installation(tables, vec![view])
@@ -214,7 +215,7 @@ impl Planner {
         // Plan in the order of ids, which puts each view after those that it reads. All the wanted instances of a
         // parameterized plan are planned together.
         while let Some((&id, relation)) = wanted.first_key_value() {
-            let relation = prepare(relation, None);
+            let relation = prepare_view(relation, None);
             let recorded = choices
                 .get(&id)
                 .and_then(|choice| Some((choice, ParameterizedPlan::from_choice(choice, id, &relation)?)));
@@ -242,6 +243,7 @@ impl Planner {
                         let tallies = relation.skips().iter().map(Skip::tally).collect();
                         self.add_checks(tallies, std::slice::from_mut(&mut plan));
                     }
+                    self.add_checks(infinities::watches(catalog, relation), std::slice::from_mut(&mut plan));
                     self.plans.insert(instance, plan);
                 }
             }

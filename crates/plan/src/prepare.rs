@@ -10,12 +10,22 @@ use deltaflow_scalar::{Comparison, Expr, Function};
 
 use crate::clock::{instant, solve_for_now};
 use crate::exprs::{as_column, conjuncts};
+use crate::infinities;
 use crate::rewrite::cap_behind_expression;
 use crate::shortcuts::{aggregate_before_clock, limit_early};
 use crate::ties::postpone_columns;
 
 /// Puts `relation` in normal form. If `now` is given, it replaces every `now()`.
 pub(crate) fn prepare(relation: &Relation, now: Option<CommitTime>) -> Relation {
+    normal_form(&infinities::for_query(relation), now)
+}
+
+/// Like [`prepare`], for the query of a materialized view, whose plan must also be given its [`infinities::watches`].
+pub(crate) fn prepare_view(relation: &Relation, now: Option<CommitTime>) -> Relation {
+    normal_form(&infinities::for_view(relation), now)
+}
+
+fn normal_form(relation: &Relation, now: Option<CommitTime>) -> Relation {
     let has_ranks = relation.parts().iter().any(|part| matches!(part.operator(), Operator::Number { .. }));
     let capped = |rows: Relation, first, terms: &[Expr]| if has_ranks { cap_all(rows, first, terms) } else { rows };
     let filter = |input: Relation, predicate: Expr| {

@@ -9,7 +9,7 @@ use deltaflow_model::ViewId;
 
 use crate::backfill::choose_backfills;
 use crate::parameterized::ParameterizedPlan;
-use crate::prepare::prepare;
+use crate::prepare::prepare_view;
 use crate::statistics::{FAR_CHEAPER, Margin, restricted, tables_to_measure};
 use crate::{Planner, choose_plans};
 
@@ -75,7 +75,7 @@ fn try_replan(catalog: &Catalog, planner: &mut Planner, old: &Choice, measured: 
 /// The prepared query of one of the choice's running views, and the query that computes all of them.
 fn queries_of(catalog: &Catalog, choice: &Choice) -> Option<(Relation, Relation)> {
     let view = choice.views().filter(|&view| catalog.suspension(view).is_none()).find_map(|view| catalog.view(view))?;
-    let instance = prepare(&view.relation, None);
+    let instance = prepare_view(&view.relation, None);
     let whole = ParameterizedPlan::from_choice(choice, view.id, &instance)?.relation;
     Some((instance, whole))
 }

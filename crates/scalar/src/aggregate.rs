@@ -8,7 +8,7 @@ use std::ops::Range;
 use deltaflow_model::{Column, Diff, Strings, Type, ValueRef, diffs};
 
 use crate::fallible::is_total_cast;
-use crate::numeric::{Decimal, MAX_PRECISION, Numeric, numeric_type, scale_of};
+use crate::numeric::{Decimal, MAX_PRECISION, NAN, Numeric, numeric_type, scale_of};
 use crate::types::TypeFamily;
 use crate::{Expr, Function, SumFunction};
 
@@ -16,7 +16,7 @@ use crate::{Expr, Function, SumFunction};
 pub const INTEGER_SUM_TYPE: Type = Type::Numeric(Some((38, 0)));
 
 /// Returns the exact sum of each of `group_count` groups. Each term holds a column of numerics, the multiplicity of
-/// each row, and the group of each row. Nulls count as zero.
+/// each row, and the group of each row. Nulls count as zero, and so does `NaN`, which no retraction could undo.
 ///
 /// A sum has no more decimals than its value needs, so it does not depend on rows that were added and then retracted.
 pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) -> Column {
@@ -25,7 +25,7 @@ pub fn sum_numerics(terms: &[(&Column, &[Diff], &[u32])], group_count: usize) ->
     let mut small = vec![Decimal::default(); group_count];
     let mut large: Vec<Numeric> = Vec::new();
     let values = terms.iter().flat_map(|&(numerics, diffs, groups)| numerics.strings().iter().zip(diffs).zip(groups));
-    for ((encoded, &diff), &group) in values.filter(|((encoded, _), _)| !encoded.is_empty()) {
+    for ((encoded, &diff), &group) in values.filter(|((encoded, _), _)| !encoded.is_empty() && *encoded != NAN) {
         let group = group as usize;
         match Decimal::decode(encoded).and_then(|value| small[group].plus(value.times(Decimal::new(diff, 0))?)) {
             Some(sum) => small[group] = sum,
@@ -55,8 +55,10 @@ pub fn sum_integers(integers: &[i64], diffs: &[Diff], groups: &[u32], group_coun
 
 /// For each of `ranges`, returns the base that comes with it plus the `numerics` in that range, in the same form as [`sum_numerics`].
 pub fn sum_numeric_ranges<'a>(numerics: &Column, ranges: impl Iterator<Item = (Range<usize>, ValueRef<'a>)>) -> Column {
-    let decode =
-        |value| if let ValueRef::Bytes(encoded) = value { Numeric::decode(encoded) } else { Numeric::default() };
+    let decode = |value| match value {
+        ValueRef::Bytes(encoded) if encoded != NAN => Numeric::decode(encoded),
+        _ => Numeric::default(),
+    };
     // `before[i]` is the sum of the first `i` rows, so the sum of a range takes one subtraction.
     let mut before = vec![Numeric::default()];
     for (row, value) in numerics.iter().enumerate() {

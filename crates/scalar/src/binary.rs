@@ -3,7 +3,8 @@
 use deltaflow_model::{Code, Error, Result, Type, Value, ValueRef, float_to_word, word_to_float};
 
 use crate::calendar::DAY;
-use crate::numeric::{self, Numeric};
+use crate::infinity::{FUTURE, PAST, if_finite};
+use crate::numeric::{self, NAN, Numeric};
 use crate::{Interval, array, check_range, record, text};
 
 const DAYS_TO_2000: i64 = 10_957;
@@ -11,6 +12,7 @@ const JSONB_VERSION: u8 = 1;
 /// The values of the sign field of a numeric.
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
+const NOT_A_NUMBER: u16 = 0xc000;
 
 /// Parses a value of type `ty`, given without its length prefix. Fails if it is malformed or out of range.
 pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
@@ -22,10 +24,15 @@ pub fn parse(bytes: &[u8], ty: Type) -> Result<Value> {
         Type::Int8 | Type::Time => i64::from_be_bytes(exactly(bytes, ty)?),
         Type::Float4 => float_to_word(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => float_to_word(f64::from_be_bytes(exactly(bytes, ty)?)),
-        Type::Date => i64::from(i32::from_be_bytes(exactly(bytes, ty)?)) + DAYS_TO_2000,
-        Type::Timestamp | Type::TimestampTz => {
-            i64::from_be_bytes(exactly(bytes, ty)?).saturating_add(DAYS_TO_2000 * DAY)
-        }
+        Type::Date => match i32::from_be_bytes(exactly(bytes, ty)?) {
+            i32::MAX => return Ok(FUTURE.into()),
+            i32::MIN => return Ok(PAST.into()),
+            days => i64::from(days) + DAYS_TO_2000,
+        },
+        Type::Timestamp | Type::TimestampTz => match i64::from_be_bytes(exactly(bytes, ty)?) {
+            infinity @ (PAST | FUTURE) => return Ok(infinity.into()),
+            micros => micros.saturating_add(DAYS_TO_2000 * DAY),
+        },
         Type::SingleByte if bytes == [0] => return Ok(Value::Bytes(Vec::new())),
         Type::Text
         | Type::Varchar(_)
@@ -60,11 +67,14 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Bytes([]), Type::SingleByte) => out.push(0),
         (ValueRef::Word(word), Type::Float4) => out.extend((word_to_float(word) as f32).to_be_bytes()),
         (ValueRef::Word(word), Type::Float8) => out.extend(word_to_float(word).to_be_bytes()),
+        (ValueRef::Word(FUTURE), Type::Date) => out.extend(i32::MAX.to_be_bytes()),
+        (ValueRef::Word(PAST), Type::Date) => out.extend(i32::MIN.to_be_bytes()),
         (ValueRef::Word(word), Type::Date) => out.extend(((word - DAYS_TO_2000) as i32).to_be_bytes()),
         (ValueRef::Word(word), Type::Timestamp | Type::TimestampTz) => {
-            out.extend(word.saturating_sub(DAYS_TO_2000 * DAY).to_be_bytes());
+            out.extend(if_finite(word, |word| word.saturating_sub(DAYS_TO_2000 * DAY)).to_be_bytes());
         }
         (ValueRef::Word(word), _) => out.extend(word.to_be_bytes()),
+        (ValueRef::Bytes(NAN), Type::Numeric(_)) => out.extend([0, 0, NOT_A_NUMBER, 0].map(u16::to_be_bytes).concat()),
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => print_numeric(&Numeric::decode(bytes), out),
         (ValueRef::Bytes(bytes), Type::Interval) => {
             let Interval { months, days, micros } = Interval::decode(bytes);
@@ -96,8 +106,10 @@ fn parse_numeric(bytes: &[u8], ty: Type) -> Result<Value> {
     let (pairs, []) = bytes.as_chunks() else { return Err(malformed(ty)) };
     let words: Vec<u16> = pairs.iter().map(|&pair| u16::from_be_bytes(pair)).collect();
     let &[count, first_place, sign, scale @ ..0x4000, ref digits @ ..] = &words[..] else { return Err(malformed(ty)) };
-    if ![POSITIVE, NEGATIVE].contains(&sign) {
-        return Err(numeric::not_finite());
+    if sign == NOT_A_NUMBER {
+        return Ok(Value::Bytes(NAN.into()));
+    } else if ![POSITIVE, NEGATIVE].contains(&sign) {
+        return Err(numeric::infinite());
     }
     if digits.len() != usize::from(count) || digits.iter().any(|&digit| digit >= 10_000) {
         return Err(malformed(ty));

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use chrono::{Datelike, Months, NaiveDate};
-use deltaflow_model::{Result, Type};
+use deltaflow_model::{Result, Type, is_infinite_time};
 use serde::{Deserialize, Serialize};
 
 use crate::{Interval, errors};
@@ -91,6 +91,12 @@ impl Unit {
         })
     }
 
+    /// Whether the field has no greatest value, unlike one that comes round again. PostgreSQL gives an infinite time the
+    /// numeric `Infinity` for such a field, and null for any other.
+    pub(crate) fn grows_forever(self) -> bool {
+        matches!(self, Self::Year | Self::Decade | Self::Century | Self::Millennium | Self::IsoYear | Self::Epoch)
+    }
+
     /// The length of the unit, or `None` if it is only a field.
     pub(crate) fn length(self) -> Option<Interval> {
         let (months, days, micros) = match self {
@@ -147,6 +153,9 @@ pub(crate) fn are_ordinary_days(days: i64) -> bool {
 
 /// Computes `timestamp + sign * interval`. If the new month is too short for the day, its last day is used.
 pub(crate) fn shift(timestamp: i64, sign: i64, interval: Interval) -> Result<i64> {
+    if is_infinite_time(timestamp) {
+        return Ok(timestamp);
+    }
     let (date, time) = split(timestamp);
     let months = Months::new(interval.months.unsigned_abs());
     let moved = match sign * i64::from(interval.months) {

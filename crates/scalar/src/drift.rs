@@ -5,7 +5,7 @@
 //! those dates, so an addition that might exceed [`MAX_DRIFT_DAYS`] is given a check. So is one in a recursion, and a
 //! write checks what it stores. See `journal/bugs/bug-found-510-timestamps-beyond-the-year-262142.md`.
 
-use deltaflow_model::{Chunk, Code, Error, Field, Result, Table, Type, Value, ValueRef};
+use deltaflow_model::{Chunk, Code, Error, Field, Result, Table, Type, Value, ValueRef, is_infinite_time};
 
 use crate::calendar::{self, DATES, DAY, MAX_ORDINARY_DAYS};
 use crate::{Expr, Function, Interval, TimeFunction, array};
@@ -109,14 +109,14 @@ pub fn has_dates(ty: Type) -> bool {
     matches!(ty.element().unwrap_or(ty), Type::Date | Type::Timestamp | Type::TimestampTz)
 }
 
-/// How many days a value lies outside the accepted dates. For an array, it is the most of any element.
+/// How many days a value lies outside the accepted dates, which include the infinities. For an array, it is the most of any element.
 pub fn drift_days(value: ValueRef<'_>, ty: Type) -> i64 {
     match (value, ty.element()) {
         _ if !has_dates(ty) => 0,
         (ValueRef::Bytes(bytes), Some(element)) => {
             array::elements(bytes, ty).map(|value| drift_days(value, element)).fold(0, i64::max)
         }
-        (ValueRef::Word(word), _) => {
+        (ValueRef::Word(word), _) if !is_infinite_time(word) => {
             let days = if ty == Type::Date { word } else { word.div_euclid(DAY) };
             (days - days.clamp(DATES.start, DATES.end - 1)).abs()
         }

@@ -42,8 +42,10 @@ pub(crate) fn invalid_text(ty: Type, text: &str) -> Error {
     Error::new(code, format!("invalid input syntax for type {name}: {}", quoted(text)))
 }
 
+#[cold]
 pub(crate) fn infinite_time() -> Error {
-    Error::new(Code::NotSupported, "a date or a timestamp cannot be infinite").with_hint("Use null, or a distant year.")
+    Error::new(Code::DatetimeOverflow, "cannot compute with an infinite date or timestamp")
+        .with_hint("Leave such rows out with isfinite().")
 }
 
 pub(crate) fn invalid_argument(message: impl Into<String>) -> Error {

@@ -8,7 +8,7 @@ use deltaflow_model::{Alphabet, Code, Error, Layout, Type, Value};
 
 use crate::calendar::{self, Unit};
 use crate::expr::VISIT_UNITS;
-use crate::numeric::{Numeric, scale_of, whole_digits_of};
+use crate::numeric::{NAN, Numeric, scale_of, whole_digits_of};
 use crate::types::{TypeFamily, is_subtype, range};
 use crate::{
     ArrayFunction, BytesFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction,
@@ -109,7 +109,9 @@ pub(crate) fn is_total_cast(argument: &Expr, to: Type) -> bool {
         (_, TypeFamily::Float) => {
             matches!(from, Type::Numeric(Some((..=37, _)))) || TypeFamily::of(from) == TypeFamily::Integer
         }
-        (_, TypeFamily::Integer) => whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)),
+        (_, TypeFamily::Integer) => {
+            whole_digits.is_some_and(|digits| Some(digits) < whole_digits_of(to)) && !argument.may_be_nan()
+        }
         _ => to == Type::Numeric(None) || whole_digits.is_some_and(|digits| Some(digits) <= whole_digits_of(to)),
     }
 }
@@ -222,7 +224,7 @@ fn max_bytes(expr: &Expr) -> Option<usize> {
 /// Whether a divisor cannot be zero, because it is a non-zero literal or the customary `nullif(x, 0)`.
 fn is_never_zero(divisor: &Expr) -> bool {
     let is_zero = |expr: &Expr| match expr {
-        Expr::Literal(Value::Bytes(encoded), _) => Some(Numeric::decode(encoded).is_zero()),
+        Expr::Literal(Value::Bytes(encoded), _) => Some(encoded != NAN && Numeric::decode(encoded).is_zero()),
         Expr::Literal(Value::Word(word), _) => Some(*word == 0),
         _ => None,
     };

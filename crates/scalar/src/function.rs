@@ -489,6 +489,8 @@ pub enum TimeFunction {
     LocalCrossing(u8),
     /// The same for the three local times at which their instant may pass a given one.
     InstantCrossing(u8),
+    /// See [`Expr::finite`](crate::Expr::finite).
+    Finite,
 }
 
 /// The steps before and after a sum that make it exact. Only the planner calls them, through methods such as

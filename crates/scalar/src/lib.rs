@@ -18,6 +18,7 @@ mod fallible;
 mod fold;
 pub mod footprint;
 mod function;
+pub mod infinity;
 mod interval;
 mod json;
 mod letters;

@@ -1,9 +1,12 @@
 //! Static analysis of how an expression treats null. Each answer is conservative.
 
-use deltaflow_model::Value;
+use deltaflow_model::{Type, Value};
 
 use crate::expr::VISIT_UNITS;
-use crate::{ArrayFunction, Expr, Function, JsonFunction, ListFunction, SumFunction, TextFunction, TimeFunction, work};
+use crate::{
+    ArrayFunction, Expr, Function, JsonFunction, ListFunction, MathFunction, SumFunction, TextFunction, TimeFunction,
+    work,
+};
 
 impl Expr {
     /// Whether the expression might be null, given which columns might be.
@@ -47,8 +50,20 @@ impl Expr {
                 ..,
             )
             | Self::Call(Function::Sum(SumFunction::ExactNumeric | SumFunction::Mean), ..) => true,
+            Self::Call(Function::Math(MathFunction::Scale), number, _) if number[0].may_be_nan() => true,
+            Self::Call(Function::Time(TimeFunction::Extract(_)), time, _)
+            | Self::Call(Function::Cast, time, Type::Time)
+                if time[0].may_be_infinite() && !self.is_measure_of_time() =>
+            {
+                true
+            }
             _ => self.children().any(nullable),
         }
+    }
+
+    /// Whether this is an `extract` that fails for an infinite time, where the others are null.
+    fn is_measure_of_time(&self) -> bool {
+        matches!(self, Self::Call(Function::Time(TimeFunction::Extract(unit)), ..) if unit.grows_forever())
     }
 
     /// Whether the expression is sure to be null when all the columns that `column` selects are null.

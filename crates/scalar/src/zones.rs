@@ -6,11 +6,12 @@
 use std::cell::RefCell;
 use std::collections::HashMap;
 
-use deltaflow_model::Result;
+use deltaflow_model::{Result, is_infinite_time};
 use jiff::Timestamp;
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use crate::calendar::{self, DAY, HOUR, SECOND};
+use crate::infinity::if_finite;
 use crate::{Expr, Interval, errors};
 
 /// The 400 years, in microseconds, after which the calendar repeats with the same weekdays.
@@ -108,7 +109,7 @@ impl Zone {
 
     /// The local time in the zone at an instant.
     pub(crate) fn local(&self, instant: i64) -> i64 {
-        instant.saturating_add(micros(self.offset(alike(instant))))
+        if_finite(instant, |instant| instant.saturating_add(micros(self.offset(alike(instant)))))
     }
 
     fn offset(&self, at: Timestamp) -> Offset {
@@ -123,6 +124,9 @@ impl Zone {
     /// The instant of a local time. For a time that the clocks skip or show twice, it is the later instant, as in
     /// PostgreSQL.
     pub(crate) fn instant(&self, local: i64) -> i64 {
+        if is_infinite_time(local) {
+            return local;
+        }
         let offset = match self.offsets_of(local) {
             AmbiguousOffset::Unambiguous { offset } => offset,
             AmbiguousOffset::Gap { before, after } | AmbiguousOffset::Fold { before, after } => before.min(after),
@@ -172,6 +176,7 @@ impl Zone {
     pub(crate) fn local_crossings(&self, local: i64) -> [i64; 3] {
         let by = |offset| local.saturating_sub(micros(offset));
         match self.offsets_of(local) {
+            _ if is_infinite_time(local) => [local; 3],
             AmbiguousOffset::Unambiguous { offset } => [by(offset); 3],
             AmbiguousOffset::Gap { before, after } => [self.change_between(by(after), by(before)); 3],
             AmbiguousOffset::Fold { before, after } => {
@@ -183,6 +188,9 @@ impl Zone {
     /// The local times at which `self.instant(local) >= instant` does the same. They are equal unless a time that the
     /// clocks skip stands for that instant too, as 02:30 and 03:30 both do on the night when 02:00 becomes 03:00.
     pub(crate) fn instant_crossings(&self, instant: i64) -> [i64; 3] {
+        if is_infinite_time(instant) {
+            return [instant; 3];
+        }
         let local = self.local(instant);
         // No local time stands for an instant in the first pass of a repeated hour, so the start of that hour passes it.
         let last_pass = self.instant(local);

@@ -1,7 +1,7 @@
 //! Writes rows as Avro records, and makes their schema.
 
 use dashu_int::IBig;
-use deltaflow_model::{Chunk, Code, Error, Field, Result, Type, ValueRef, word_to_float};
+use deltaflow_model::{Chunk, Code, Error, Field, Result, Type, ValueRef, is_infinite_time, word_to_float};
 use deltaflow_scalar::{MAX_PRECISION, text};
 use serde_json::{Value, json};
 
@@ -42,7 +42,7 @@ impl AvroRowWriter<'_> {
         json!({"type": "record", "name": name, "fields": Value::from_iter(columns.map(field))})
     }
 
-    /// Writes these `columns` of one row. Fails at a `NaN` in a decimal, which Avro cannot hold.
+    /// Writes these `columns` of one row. Fails at a `NaN` in a decimal and at an infinite time, which Avro cannot hold.
     pub fn record(
         self,
         chunk: &Chunk,
@@ -53,6 +53,10 @@ impl AvroRowWriter<'_> {
         for column in columns {
             let Field { name, ty, .. } = &self.fields[column];
             let value = chunk.column(column).get(row);
+            let unfit = || {
+                let value = text::to_string(value, *ty);
+                Error::new(Code::OutOfRange, format!("column \"{name}\" is {value}, which Avro cannot hold"))
+            };
             Self::long((value != ValueRef::Null).into(), out);
             match (value, *ty) {
                 (ValueRef::Null, _) => {}
@@ -60,16 +64,15 @@ impl AvroRowWriter<'_> {
                 (ValueRef::Word(word), Type::Float4) => out.extend((word_to_float(word) as f32).to_le_bytes()),
                 (ValueRef::Word(word), Type::Float8) => out.extend(word_to_float(word).to_le_bytes()),
                 (ValueRef::Word(word), Type::Int2 | Type::Int4 | Type::Int8 | Type::Time) => Self::long(word, out),
-                (ValueRef::Word(word), Type::Date | Type::Timestamp | Type::TimestampTz) => Self::long(word, out),
+                (ValueRef::Word(word), Type::Date | Type::Timestamp | Type::TimestampTz) => {
+                    Self::long((!is_infinite_time(word)).then_some(word).ok_or_else(unfit)?, out);
+                }
                 (ValueRef::Bytes(bytes), Type::Bytea) => Self::bytes(bytes, out),
                 (_, ty) if decimal(ty).is_some() => {
                     // The text has exactly the type's number of decimals, so without its point it is the unscaled
                     // value.
                     let digits = text::to_string(value, ty).replace('.', "");
-                    let unfit = |_| {
-                        Error::new(Code::OutOfRange, format!("column \"{name}\" is {digits}, which Avro cannot hold"))
-                    };
-                    let bytes = digits.parse::<IBig>().map_err(unfit)?.to_be_bytes();
+                    let bytes = digits.parse::<IBig>().map_err(|_| unfit())?.to_be_bytes();
                     Self::bytes(if bytes.is_empty() { &[0] } else { &bytes }, out);
                 }
                 (_, ty) => Self::bytes(text::to_string(value, ty).as_bytes(), out),

@@ -105,7 +105,7 @@ pub fn may_round(ty: Type) -> bool {
 fn keeps_date(given: &str, days: i64, times: &TimeFormat) -> bool {
     given.len() <= "2027-01-31".len() && !given.contains(':')
         || !matches!(times.parse(given, Type::Timestamp, &mut Vec::new()),
-            Ok(ValueRef::Word(micros)) if days.checked_mul(MICROS_PER_DAY) != Some(micros))
+            Ok(ValueRef::Word(micros)) if days.saturating_mul(MICROS_PER_DAY) != micros)
 }
 
 /// A time of day keeps no date, and no offset from UTC.

@@ -7,6 +7,7 @@
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use deltaflow_model::{Code, Error, Layout, Result, Type, ValueRef};
+use deltaflow_scalar::infinity::{FUTURE, PAST};
 use deltaflow_scalar::{check_range, text};
 use serde::Deserialize;
 
@@ -251,6 +252,9 @@ impl Notation {
     /// The value that `json` stands for in a notation that counts days or parts of a second.
     fn word(self, json: &str, ty: Type) -> Result<ValueRef<'static>> {
         let word = match self {
+            // Debezium passes on the numbers that PostgreSQL's driver for Java has for the infinities, whatever the unit.
+            Self::Epoch(_) if json == "9223372036825200000" => return Ok(ValueRef::Word(FUTURE)),
+            Self::Epoch(_) if json == "-9223372036832400000" => return Ok(ValueRef::Word(PAST)),
             Self::Epoch(per_second) | Self::TimeOfDay(per_second) => text::count_in_micros(json, per_second),
             _ => json.parse().ok(),
         };

@@ -209,6 +209,25 @@ fn arrow_values_are_converted_or_refused_but_never_wrapped() {
 }
 
 #[test]
+fn infinite_times_and_nan_are_read_from_each_format() {
+    let table = table(&[("day", Type::Date), ("at", Type::TimestampTz), ("n", Type::Numeric(Some((4, 1))))]);
+    let json = r#"{"id": 1, "day": "-infinity", "at": "Infinity", "n": "NaN"}"#;
+    for (format, body) in [(BatchFormat::Ndjson, json), (BatchFormat::Csv, "id,day,at,n\n1,-infinity,infinity,nan")] {
+        assert_eq!(
+            read(format, body.as_bytes().to_vec(), &table, Op::Upsert).unwrap(),
+            [r#"[1,"-infinity","infinity","NaN"]"#]
+        );
+    }
+    let both = [r#"[0,"-infinity"]"#, r#"[1,"infinity"]"#];
+    assert_eq!(converted(Date32Array::from(vec![-i32::MAX, i32::MAX]), Type::Date).unwrap(), both);
+    let micros = |values| converted(arrow_array::TimestampMicrosecondArray::from(values), Type::Timestamp);
+    assert_eq!(micros(vec![-i64::MAX, i64::MAX]).unwrap(), both);
+    // NumPy writes a missing time as the least number.
+    assert_ne!(micros(vec![i64::MIN]).unwrap(), both[..1]);
+    assert_eq!(converted(Float32Array::from(vec![f32::NAN]), Type::Numeric(None)).unwrap(), [r#"[0,"NaN"]"#]);
+}
+
+#[test]
 fn a_small_body_cannot_stand_for_a_huge_batch() {
     let table = table(&[("x", Type::Text)]);
     let code = |format, body: Vec<u8>| read(format, body, &table, Op::Upsert).unwrap_err().code;

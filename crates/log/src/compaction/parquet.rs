@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use deltaflow_model::{Chunk, Column, ColumnBuilder, Field, Layout, Type, ValueRef, float_to_word, word_to_float};
+use deltaflow_scalar::infinity::{from_parquet, to_parquet};
 use deltaflow_scalar::text;
 use parquet::basic::{Compression, Encoding, LogicalType, Repetition, TimeUnit, Type as Physical, ZstdLevel};
 use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
@@ -79,7 +80,9 @@ pub(super) fn column_bytes(fields: &[Field], rows: &Chunk, encoding: ColumnEncod
 /// For each of the rows, whether it can be encoded. Arithmetic can give values beyond the range that their type reads.
 pub(super) fn can_encode(fields: &[Field], rows: &Chunk) -> Vec<bool> {
     let is_fit = |(value, field): (ValueRef<'_>, &Field)| match value {
-        ValueRef::Word(word) if types(field.ty).0 == Physical::INT32 => i32::try_from(word).is_ok(),
+        ValueRef::Word(word) if types(field.ty).0 == Physical::INT32 => {
+            i32::try_from(to_parquet(word, field.ty)).is_ok()
+        }
         ValueRef::Bytes(_) if is_printed(field.ty) => print(value, field.ty, &mut Vec::new(), &mut Vec::new()).is_ok(),
         _ => true,
     };
@@ -182,8 +185,10 @@ fn write_values(writer: &mut ColumnWriter<'_>, ty: Type, is_optional: bool, colu
     let levels = levels.as_deref();
     match writer {
         ColumnWriter::BoolColumnWriter(writer) => writer.write_batch(&words(column, |word| word != 0), levels, None),
-        ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&narrowed(column)?, levels, None),
-        ColumnWriter::Int64ColumnWriter(writer) => writer.write_batch(&words(column, |word| word), levels, None),
+        ColumnWriter::Int32ColumnWriter(writer) => writer.write_batch(&narrowed(column, ty)?, levels, None),
+        ColumnWriter::Int64ColumnWriter(writer) => {
+            writer.write_batch(&words(column, |word| to_parquet(word, ty)), levels, None)
+        }
         ColumnWriter::FloatColumnWriter(writer) => {
             writer.write_batch(&words(column, |word| word_to_float(word) as f32), levels, None)
         }
@@ -202,8 +207,8 @@ fn words<T>(column: &Column, convert: impl Fn(i64) -> T) -> Vec<T> {
     }
 }
 
-fn narrowed(column: &Column) -> Result<Vec<i32>> {
-    let narrowed: Option<_> = words(column, |word| word.try_into().ok()).into_iter().collect();
+fn narrowed(column: &Column, ty: Type) -> Result<Vec<i32>> {
+    let narrowed: Option<_> = words(column, |word| to_parquet(word, ty).try_into().ok()).into_iter().collect();
     narrowed.ok_or_else(|| ParquetError::General("a value does not fit in 32 bits".into()))
 }
 
@@ -242,8 +247,8 @@ fn texts(column: &Column, ty: Type) -> Result<Vec<ByteArray>> {
 fn read_column(reader: ColumnReader, ty: Type, rows: usize) -> Result<Column> {
     match reader {
         ColumnReader::BoolColumnReader(reader) => read_words(reader, rows, i64::from),
-        ColumnReader::Int32ColumnReader(reader) => read_words(reader, rows, i64::from),
-        ColumnReader::Int64ColumnReader(reader) => read_words(reader, rows, |word| word),
+        ColumnReader::Int32ColumnReader(reader) => read_words(reader, rows, |word| from_parquet(word.into(), ty)),
+        ColumnReader::Int64ColumnReader(reader) => read_words(reader, rows, |word| from_parquet(word, ty)),
         ColumnReader::FloatColumnReader(reader) => read_words(reader, rows, |float| float_to_word(float.into())),
         ColumnReader::DoubleColumnReader(reader) => read_words(reader, rows, float_to_word),
         ColumnReader::ByteArrayColumnReader(reader) => {

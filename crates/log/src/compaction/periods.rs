@@ -51,7 +51,8 @@ impl Periods {
 
     pub(super) fn newest(self, rows: &Chunk) -> EventTime {
         let newest = self.column.and_then(|column| rows.column(column).words().iter().max());
-        EventTime(newest.copied().unwrap_or(i64::MAX))
+        // A table that gained its event time may have had `infinity` there, which must not mark a file as undivided.
+        EventTime(newest.map_or(i64::MAX, |&time| time.min(i64::MAX - 1)))
     }
 
     /// The positions of the rows that have not expired, in one list for each file.

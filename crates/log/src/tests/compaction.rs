@@ -54,7 +54,7 @@ async fn the_needed_blobs_follow_the_rows_from_segments_into_files_and_are_never
 
 #[tokio::test(start_paused = true)]
 async fn every_type_comes_back_exactly() {
-    let samples: [(Type, [&str; 3]); 22] = [
+    let samples: [(Type, [&str; 3]); 25] = [
         (Type::Bool, ["true", "false", "true"]),
         (Type::Int2, ["-32768", "32767", "0"]),
         (Type::Int4, ["-2147483648", "2147483647", "0"]),
@@ -86,9 +86,16 @@ async fn every_type_comes_back_exactly() {
         (Type::Date, ["0001-01-01", "1969-12-31", "9999-12-31"]),
         (Type::Timestamp, ["0001-01-01", "1969-12-31 23:59:59.999999", "9999-12-31"]),
         (Type::TimestampTz, ["0001-01-01", "2027-01-01 12:00+05", "9999-12-31"]),
+        (Type::Date, ["-infinity", "1970-01-01", "infinity"]),
+        (Type::TimestampTz, ["infinity", "-infinity", "infinity"]),
+        (Type::Numeric(Some((3, 1))), ["NaN", "1", "nan"]),
         (Type::Interval, ["24 hours", "-1 mon +2 days -00:00:00.000003", "178000000 years -2000000000 hours"]),
     ];
-    let fields = samples.iter().map(|&(ty, _)| Field { name: ty.to_string(), ty, nullable: true }).collect();
+    let fields = samples
+        .iter()
+        .enumerate()
+        .map(|(at, &(ty, _))| Field { name: format!("{ty} {at}"), ty, nullable: true })
+        .collect();
     let column = |(ty, texts): &(Type, [&str; 3])| {
         let mut column = ColumnBuilder::new(ty.layout(), 4);
         column.push(ValueRef::Null);

@@ -2,7 +2,7 @@
 //!
 //! A row's own step, as in `current_date + days`, may leave the calendar at some times and not at others. And a quotient
 //! has only 16 digits, so in `extract(epoch FROM now() - at) / 60 > n` it cannot tell apart the microseconds of a very
-//! great age. Such rows get more turning points, which every other row is spared.
+//! great age. Nor can a sum with a `NaN` be undone. Such rows get more turning points, which every other row is spared.
 //!
 //! Invariant: outside its doubts, a comparison equals its solved form. See `journal/rows-in-doubt-of-the-clock.md`.
 
@@ -67,6 +67,7 @@ fn add_doubts(moving: &Expr, fixed: &Expr, found: &mut Vec<ClockDoubt>) {
         let strict = NumberThreshold::new(fixed.clone(), true).undo(moving);
         let thresholds = own.into_iter().chain(strict).chain(overflows(moving).into_iter().flatten());
         found.extend(thresholds.filter_map(|threshold| ClockDoubt::of_quotient(&threshold)));
+        found.extend(ClockDoubt::of_nans(moving, fixed));
         found.dedup();
     }
 }
@@ -87,6 +88,24 @@ impl ClockDoubt {
         let crossings = [TIMESTAMPS.start, TIMESTAMPS.end].map(|limit| TurningPoints::of(sum, instant(limit)));
         let points = all_points(crossings.into_iter()).filter(|_| !has_months);
         Some(Self { rows: rows.fold(), when: Expr::boolean(true), points })
+    }
+
+    /// The doubt of the rows that add a `NaN` to the `moving` side of a comparison, or have one on the `fixed` side of a
+    /// comparison that is undone by turning it round. Their result never changes.
+    fn of_nans(moving: &Expr, fixed: &Expr) -> Option<Self> {
+        let mut suspects = Vec::new();
+        let mut step = moving;
+        while is_exact_number(step.ty()) {
+            suspects.extend(step.children().filter(|operand| !operand.mentions_now()));
+            if matches!(step, Expr::Call(Function::Subtract, operands, Type::Numeric(_)) if operands[1].mentions_now())
+            {
+                suspects.push(fixed);
+            }
+            step = step.children().find(|operand| operand.mentions_now())?;
+        }
+        suspects.retain(|suspect| suspect.may_be_nan());
+        let rows = Expr::or(suspects.into_iter().map(|it| it.clone().or_null().test_nan().test_true()));
+        Some(Self { rows: rows.fold(), when: Expr::boolean(true), points: Some(Vec::new()) })
     }
 
     /// The doubt of a `threshold` on a quotient, for the rows whose dividend can reach it and is blurred there.

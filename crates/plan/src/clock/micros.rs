@@ -48,11 +48,13 @@ pub(crate) fn as_span(interval: Expr) -> Expr {
     whole(call("+", [call("+", [times(months, 30 * DAY), times(days, DAY)]), micros]))
 }
 
-/// Converts a whole numeric count of microseconds to a bigint. A count beyond [`LONGEST_SPAN`] is cut down to that.
+/// Converts a whole numeric count of microseconds to a bigint. A count beyond [`LONGEST_SPAN`] is cut down to that,
+/// and so is `NaN`.
 pub(crate) fn whole(micros: Expr) -> Expr {
-    let exact = micros.clone().cast(Type::Int8, Coercion::Explicit).expect("it is a number");
+    let exact = micros.clone().without_nan().cast(Type::Int8, Coercion::Explicit).expect("it is a number");
     if !fails_itself(&exact) && !micros.columns().is_empty() {
-        return exact.fold();
+        let if_nan = micros.may_be_nan().then(|| (micros.test_nan(), Expr::bigint(LONGEST_SPAN)));
+        return Expr::Case(Vec::from_iter(if_nan), Box::new(exact)).fold();
     }
     let beyond = |comparison, limit| (call(comparison, [micros.clone(), Expr::bigint(limit)]), Expr::bigint(limit));
     Expr::Case(vec![beyond(">", LONGEST_SPAN), beyond("<", -LONGEST_SPAN)], Box::new(exact)).fold()

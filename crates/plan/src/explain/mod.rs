@@ -18,7 +18,7 @@ pub use self::label::NodeLabels;
 use self::label::stored;
 pub use self::usage::OperatorUsage;
 use crate::parameterized::template_of;
-use crate::prepare::prepare;
+use crate::prepare::prepare_view;
 use crate::{Planner, choose_plans, shard_graph};
 
 /// How many of the views that share a node are named. Any more are only counted, to keep the line short.
@@ -76,7 +76,7 @@ pub fn explain(catalog: &Catalog, relation: &Relation, options: &ExplainOptions)
 
 /// Finds the materialized view that computes `relation`, or else creates one in `draft`.
 fn find_or_create(draft: &mut Catalog, relation: &Relation) -> Result<ViewId> {
-    let template = template_of(&prepare(relation, None));
+    let template = template_of(&prepare_view(relation, None));
     let is_same_query = |(id, other): &&(ViewId, QueryTemplate)| *other == template && draft.view(*id).is_some();
     if let Some((id, _)) = draft.choices().flat_map(|choice| &choice.instances).find(is_same_query) {
         return Ok(*id);

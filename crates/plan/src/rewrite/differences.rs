@@ -57,6 +57,10 @@ pub(super) fn counts_seconds(expr: &Expr) -> bool {
 /// A bound on `end` and a bound on `start`, given that `end - start` `is_below` the `limit` or else above it.
 fn between(end: &Expr, start: &Expr, is_below: bool, limit: Expr, is_absolute: bool) -> Option<Vec<Expr>> {
     let [for_end, for_start] = match (end.ty(), start.ty()) {
+        // A difference with a `NaN` is above any number, and any difference is below a `NaN`.
+        (Type::Numeric(_), Type::Numeric(_)) if if is_below { limit.may_be_nan() } else { start.may_be_nan() } => {
+            return is_below.then(|| vec![end.clone().compare(Comparison::Le, call("+", [start.clone(), limit]))]);
+        }
         (Type::Numeric(_), Type::Numeric(_)) => {
             [call("+", [start.clone(), limit.clone()]), call("-", [end.clone(), limit])]
         }

@@ -1,10 +1,11 @@
 //! `+ - * / %` on numbers and times. Nothing wraps round or silently becomes infinite.
 
-use deltaflow_model::{Result, Type};
+use deltaflow_model::{Result, Type, is_infinite_time};
 
 use super::Evaluated;
 use super::call::Call;
 use crate::calendar::{self, DAY};
+use crate::infinity::{distance, if_finite};
 use crate::numeric::{Numeric, whole_digits_of};
 use crate::types::{TypeFamily, range};
 use crate::{Interval, check_range, errors};
@@ -25,12 +26,12 @@ pub(super) fn add(sign: i64, call: &Call<'_>) -> Evaluated {
         (TypeFamily::Time, _) => {
             call.map2(|time: i64, interval: Interval| (time + sign * (interval.micros % DAY)).rem_euclid(DAY))
         }
-        (TypeFamily::Date, TypeFamily::Date) => call.map2(|a: i64, b: i64| a - b),
-        (TypeFamily::Date, _) => call.map2(|date: i64, days: i64| match date + sign * days {
-            moved if calendar::are_ordinary_days(days) => Ok(moved),
+        (TypeFamily::Date, TypeFamily::Date) => call.map2(distance),
+        (TypeFamily::Date, _) => call.map2(|date: i64, days: i64| match if_finite(date, |date| date + sign * days) {
+            moved if calendar::are_ordinary_days(days) || is_infinite_time(date) => Ok(moved),
             moved => check_range(moved, Type::Date),
         }),
-        (_, TypeFamily::Timestamp) => call.map2(|a: i64, b: i64| Interval::of_span(a.saturating_sub(b).into())),
+        (_, TypeFamily::Timestamp) => call.map2(|a, b| Interval::of_span(distance(a, b).into())),
         _ => shift(sign, call),
     }
 }
@@ -115,7 +116,7 @@ fn shift(sign: i64, call: &Call<'_>) -> Evaluated {
     match call.arguments[1].as_interval() {
         Some(interval @ Interval { months: 0, days, micros }) if calendar::is_ordinary(interval) => {
             let offset = sign * (i64::from(days) * DAY + micros);
-            call.map(move |timestamp: i64| timestamp.saturating_add(offset))
+            call.map(move |timestamp| if_finite(timestamp, |timestamp| timestamp.saturating_add(offset)))
         }
         _ => call.map2(|timestamp, interval| calendar::shift(timestamp, sign, interval)),
     }

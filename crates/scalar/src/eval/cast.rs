@@ -1,14 +1,15 @@
 //! Casts. Anything becomes text by being printed, and comes from text by being parsed.
 
-use deltaflow_model::{Column, Result, Type, Value, ValueRef};
+use deltaflow_model::{Column, Result, Type, Value, ValueRef, is_infinite_time};
 
 use super::arithmetic::{checked_float, checked_integer};
 use super::call::{Call, written};
-use super::{Evaluated, check_growth};
+use super::{Evaluated, check_growth, nan};
 use crate::calendar::DAY;
-use crate::numeric::{self, Numeric};
+use crate::infinity::if_finite;
+use crate::numeric::{self, NAN, Numeric};
 use crate::types::{TypeFamily, is_subtype};
-use crate::{Expr, Interval, array, check_range, errors, json, text};
+use crate::{Expr, Function, Interval, array, check_range, errors, json, text};
 
 /// The length at which PostgreSQL cuts a `name`.
 const MAX_NAME_BYTES: usize = 63;
@@ -34,7 +35,7 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         (_, TypeFamily::Array) if from == Type::Int2Vector => {
             call.map(|_: &[u8]| Err::<i64, _>(errors::array_from_zero()))
         }
-        (TypeFamily::Array, TypeFamily::Array) => each_element(call, cast),
+        (TypeFamily::Array, TypeFamily::Array) => each_element(call, |call| nan::around(Function::Cast, call, cast)),
         (TypeFamily::Bytea, _) => call.map(|bytes: &[u8]| {
             check_growth(bytes.len()).map(|()| written(move |out| text::print(ValueRef::Bytes(bytes), from, out)))
         }),
@@ -52,13 +53,13 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         }
         (TypeFamily::Time, _) => call.map(|micros| Interval { months: 0, days: 0, micros }),
         (TypeFamily::Interval, _) => call.map(|interval: Interval| interval.micros.rem_euclid(DAY)),
-        (_, TypeFamily::Time) => call.map(|timestamp: i64| timestamp.rem_euclid(DAY)),
+        (_, TypeFamily::Time) => call.map(|at: i64| (!is_infinite_time(at)).then(|| at.rem_euclid(DAY))),
         (TypeFamily::Json, _) => call.map(|json| from_json(json, to)),
 
         (TypeFamily::Bool, _) => call.unchanged(),
         (_, TypeFamily::Bool) => call.map(|integer: i64| integer != 0),
         (TypeFamily::Date, _) => call.map(|days: i64| days.saturating_mul(DAY)),
-        (_, TypeFamily::Date) => call.map(|timestamp: i64| timestamp.div_euclid(DAY)),
+        (_, TypeFamily::Date) => call.map(|at| if_finite(at, |at| at.div_euclid(DAY))),
 
         (TypeFamily::Integer, TypeFamily::Integer) => call.map(move |integer| check_range(integer, to)),
         (TypeFamily::Integer, TypeFamily::Float) if to == Type::Float4 => {
@@ -70,7 +71,10 @@ pub(super) fn cast(call: &Call<'_>) -> Evaluated {
         (TypeFamily::Float, TypeFamily::Float) => {
             call.map(|float: f64| checked_float(float, to, float.is_infinite(), float == 0.0))
         }
-        (TypeFamily::Float, _) => call.map(|float| float_to_numeric(float, from)?.fit(to)),
+        (TypeFamily::Float, _) => call.map(|float: f64| {
+            let number = (!float.is_nan()).then(|| float_to_numeric(float, from)?.fit(to)).transpose();
+            number.map(|number| written(|out| number.map(|it| it.encode(out)).unwrap_or_else(|| out.extend(NAN))))
+        }),
         (_, TypeFamily::Integer) => call.map(|number: Numeric| checked_integer(number.to_integer(), to)),
         (_, TypeFamily::Float) => call.map(|number| numeric_to_float(&number, to)),
         _ => call.map(|number: Numeric| number.fit(to)),
@@ -121,8 +125,8 @@ fn float_to_integer(float: f64, ty: Type) -> Result<i64> {
 
 /// Keeps only the digits that a float is sure to have right, so that `0.1` stays `0.1`.
 fn float_to_numeric(float: f64, ty: Type) -> Result<Numeric> {
-    if !float.is_finite() {
-        return Err(numeric::not_finite());
+    if float.is_infinite() {
+        return Err(numeric::infinite());
     }
     let decimals = if ty == Type::Float4 { f32::DIGITS } else { f64::DIGITS } as usize - 1;
     Numeric::parse(&format!("{float:.decimals$e}")).map(Numeric::trim)

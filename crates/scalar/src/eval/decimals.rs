@@ -8,14 +8,14 @@
 
 use std::rc::Rc;
 
-use deltaflow_model::{Column, Strings, Type};
+use deltaflow_model::{Column, Strings, Type, is_infinite_time};
 
 use super::call::with_nulls;
 use super::{Computed, Evaluated};
 use crate::calendar::{MINUTE, Unit};
 use crate::numeric::{Decimal, Numeric, Rounding};
 use crate::types::{TypeFamily, range};
-use crate::{Expr, Function, Interval, MathFunction, SumFunction, TimeFunction};
+use crate::{Expr, Function, Interval, MathFunction, SumFunction, TimeFunction, infinity};
 
 /// The scale at which a count of microseconds is a count of seconds.
 const SECONDS: u32 = 6;
@@ -60,7 +60,7 @@ impl DecimalCall<'_> {
             (Function::Time(TimeFunction::Extract(unit @ (Unit::Epoch | Unit::Second))), Timestamp) => {
                 let seconds =
                     |at: i64| Decimal::new(if unit == Unit::Epoch { at } else { at.rem_euclid(MINUTE) }, SECONDS);
-                let timestamps = self.column(0)?;
+                let timestamps = self.column(0).filter(|it| !it.words().iter().copied().any(is_infinite_time))?;
                 self.decimals((timestamps.words().iter().copied().map(seconds).collect(), self.nulls_of(timestamps)))
             }
             (_, Numeric) => self.of_numerics(function),
@@ -112,7 +112,7 @@ impl DecimalCall<'_> {
     fn span(&self) -> Option<Computed> {
         let ends = self.column(0)?;
         let starts = self.column(1)?;
-        let seconds = |row| Decimal::new(at(ends.words(), row).saturating_sub(at(starts.words(), row)), SECONDS);
+        let seconds = |row| Decimal::new(infinity::distance(at(ends.words(), row), at(starts.words(), row)), SECONDS);
         self.decimals(((0..self.len).map(seconds).collect(), either(&self.nulls_of(ends), &self.nulls_of(starts))))
     }
 

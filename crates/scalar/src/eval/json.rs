@@ -141,6 +141,7 @@ pub(super) fn to_json(value: ValueRef<'_>, ty: Type) -> String {
         // Of the types that are stored as integers, only these are numbers in JSON. An `oid` is a string.
         TypeFamily::Integer if !matches!(ty, Type::Int2 | Type::Int4 | Type::Int8) => quote(&text),
         TypeFamily::Bool => (text == "t").to_string(),
+        TypeFamily::Numeric if text == "NaN" => quote(&text),
         TypeFamily::Json | TypeFamily::Integer | TypeFamily::Numeric => text,
         TypeFamily::Float if text.ends_with(|last: char| last.is_ascii_digit()) => text,
         TypeFamily::Array if let ValueRef::Bytes(array) = value => {

@@ -16,6 +16,7 @@ mod json;
 mod list;
 mod logic;
 mod math;
+mod nan;
 mod pattern;
 mod repeated;
 mod sum;
@@ -233,6 +234,10 @@ impl Expr {
 }
 
 fn apply(function: Function, call: &Call<'_>) -> Evaluated {
+    nan::around(function, call, |call| apply_to_numbers(function, call))
+}
+
+fn apply_to_numbers(function: Function, call: &Call<'_>) -> Evaluated {
     match function {
         Function::Not => call.map(|boolean: i64| boolean == 0),
         Function::IsNull => compare::is_null(call),

@@ -1,11 +1,12 @@
 //! Functions of dates, timestamps and intervals.
 
 use chrono::NaiveDate;
-use deltaflow_model::{Code, Error, Result, Type, ValueRef, round_time};
+use deltaflow_model::{Code, Error, Result, Type, ValueRef, is_infinite_time, round_time};
 
-use super::call::{Call, written};
+use super::call::{Call, Output, written};
 use super::{Evaluated, MAX_GROWTH_BYTES};
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND, Unit};
+use crate::infinity::{self, FUTURE, PAST, if_finite};
 use crate::numeric::Numeric;
 use crate::types::TypeFamily;
 use crate::zones::Zone;
@@ -17,8 +18,10 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (DateTrunc(unit), TypeFamily::Interval) => call.map(|interval| truncate_interval(interval, unit)),
         (DateTrunc(unit), _) => truncate(unit, call),
         (Extract(unit), TypeFamily::Interval) => extract_from_interval(unit, call),
-        (Extract(Unit::Epoch), TypeFamily::Date) => call.map(|days: i64| days * (DAY / SECOND)),
-        (Extract(unit), TypeFamily::Date) => call.map(|days| i64::from(calendar::field(calendar::date(days), unit))),
+        (Extract(Unit::Epoch), TypeFamily::Date) => call.map(|days| infinity::distance(days, 0) * (DAY / SECOND)),
+        (Extract(unit), TypeFamily::Date) => {
+            map_field(unit, call, |days| i64::from(calendar::field(calendar::date(days), unit)))
+        }
         (Extract(Unit::Hour), TypeFamily::Time) => call.map(|time: i64| time / HOUR),
         (RoundTime(decimals), _) => call.map(|at| round_time(at, call.ty, decimals)),
         (MakeTime, _) => call.map3(make_time),
@@ -29,19 +32,21 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
                     Call { columns: &call.columns[1..], ..*call }.map2(|at, origin| bin(stride, at, origin))
                 }
                 _ => call.map3(|interval, at, origin| match bin(stride(interval)?, at, origin) {
-                    start if calendar::is_ordinary(interval) => Ok(start),
+                    start if calendar::is_ordinary(interval) || is_infinite_time(at) => Ok(start),
                     start => check_range(start, call.ty),
                 }),
             }
         }
+        (Shift, _) if infinity::is_time(call.ty) => call.map2(|at, by| if_finite(at, |at| at.saturating_add(by))),
         (Shift, _) => call.map2(i64::saturating_add),
+        (Finite, _) => call.map(|at| if is_infinite_time(at) { Err(errors::infinite_time()) } else { Ok(at) }),
         (Age, _) => call.map2(calendar::age),
         (ToChar, TypeFamily::Interval) => call
             .map2(|interval, template: &str| (!template.is_empty()).then(|| text::format_interval(interval, template))),
         (TimeSeries, _) => with_zone(call, 3, |zone| call.map3(|first, last, step| series(first, last, step, zone))),
         (ToChar, _) => with_zone(call, 2, |zone| {
             call.map2(|at, template: &str| {
-                (!template.is_empty())
+                (!template.is_empty() && !is_infinite_time(at))
                     .then(|| written(move |out| text::format_timestamp(at, call.type_of(0), template, zone, out)))
             })
         }),
@@ -82,6 +87,7 @@ pub(super) fn apply(function: TimeFunction, call: &Call<'_>) -> Evaluated {
         (TruncInZone(unit), _) => in_zone(call, |zone, at| {
             let local = zone.local(at);
             match unit.length().expect("only units truncate").micros {
+                _ if is_infinite_time(at) => at,
                 // A unit shorter than a day keeps the offset, so an hour that occurs twice stays two separate hours.
                 length @ 1.. => at - local.rem_euclid(length),
                 _ if unit == Unit::Day => zone.instant(local - local.rem_euclid(DAY)),
@@ -133,7 +139,7 @@ fn in_zone(call: &Call<'_>, convert: impl Fn(&Zone, i64) -> i64) -> Evaluated {
 /// multiplication.
 fn truncate(unit: Unit, call: &Call<'_>) -> Evaluated {
     fn floor<const LENGTH: i64>(at: i64) -> i64 {
-        at.saturating_sub(at.rem_euclid(LENGTH))
+        if_finite(at, |at| at.saturating_sub(at.rem_euclid(LENGTH)))
     }
     match unit {
         Unit::Microsecond => call.unchanged(),
@@ -142,7 +148,7 @@ fn truncate(unit: Unit, call: &Call<'_>) -> Evaluated {
         Unit::Minute => call.map(floor::<MINUTE>),
         Unit::Hour => call.map(floor::<HOUR>),
         Unit::Day => call.map(floor::<DAY>),
-        _ => call.map(|at| calendar::midnight(calendar::beginning(calendar::split(at).0, unit))),
+        _ => call.map(|at| if_finite(at, |at| calendar::midnight(calendar::beginning(calendar::split(at).0, unit)))),
     }
 }
 
@@ -156,14 +162,21 @@ fn truncate_interval(Interval { months, days, micros }: Interval, unit: Unit) ->
 
 fn extract(unit: Unit, call: &Call<'_>) -> Evaluated {
     match unit {
-        Unit::Microsecond => call.map(|at: i64| at.rem_euclid(MINUTE)),
-        Unit::Millisecond => call.map(|at: i64| Numeric::new(at.rem_euclid(MINUTE), 3)),
-        Unit::Second => call.map(|at: i64| Numeric::new(at.rem_euclid(MINUTE), 6)),
-        Unit::Minute => call.map(|at: i64| at.rem_euclid(HOUR) / MINUTE),
-        Unit::Hour => call.map(|at: i64| at.rem_euclid(DAY) / HOUR),
-        Unit::Epoch => call.map(|at: i64| Numeric::new(at, 6)),
-        _ => call.map(|at| i64::from(calendar::field(calendar::split(at).0, unit))),
+        Unit::Microsecond => map_field(unit, call, |at| at.rem_euclid(MINUTE)),
+        Unit::Millisecond => map_field(unit, call, |at| Numeric::new(at.rem_euclid(MINUTE), 3)),
+        Unit::Second => map_field(unit, call, |at| Numeric::new(at.rem_euclid(MINUTE), 6)),
+        Unit::Minute => map_field(unit, call, |at| at.rem_euclid(HOUR) / MINUTE),
+        Unit::Hour => map_field(unit, call, |at| at.rem_euclid(DAY) / HOUR),
+        Unit::Epoch => map_field(unit, call, |at| Numeric::new(at, 6)),
+        _ => map_field(unit, call, |at| i64::from(calendar::field(calendar::split(at).0, unit))),
     }
+}
+
+/// Computes the `field` of each time. An infinite one has none, and is taken for 1970 where a check must have refused it.
+#[inline]
+fn map_field<O: Output>(unit: Unit, call: &Call<'_>, field: impl Fn(i64) -> O) -> Evaluated {
+    let is_checked = unit.grows_forever();
+    call.map(|at| if is_infinite_time(at) { is_checked.then(|| field(0)) } else { Some(field(at)) })
 }
 
 fn extract_from_interval(unit: Unit, call: &Call<'_>) -> Evaluated {
@@ -200,7 +213,7 @@ pub(crate) fn stride(interval: Interval) -> Result<i64> {
 
 #[inline]
 fn bin(stride: i64, at: i64, origin: i64) -> i64 {
-    at.saturating_sub(at.saturating_sub(origin).rem_euclid(stride))
+    if_finite(at, |at| at.saturating_sub(at.saturating_sub(origin).rem_euclid(stride)))
 }
 
 /// Computes `to_timestamp` of Unix seconds. PostgreSQL shifts them to the year 2000 before it scales them, which
@@ -208,7 +221,7 @@ fn bin(stride: i64, at: i64, origin: i64) -> i64 {
 fn from_epoch(seconds: f64) -> Result<i64> {
     const SECONDS_TO_2000: i64 = 946_684_800;
     if seconds.is_infinite() {
-        return Err(errors::infinite_time());
+        return Ok(if seconds > 0.0 { FUTURE } else { PAST });
     }
     let micros = ((seconds - SECONDS_TO_2000 as f64) * 1e6).round_ties_even();
     let micros = if micros.is_nan() { i64::MAX } else { micros as i64 };

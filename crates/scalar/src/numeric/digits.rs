@@ -107,12 +107,12 @@ pub(crate) fn from_digits(digits: impl Iterator<Item = u16>, base: u64) -> UBig 
 
 fn unreadable(text: &str) -> Error {
     match text.trim_ascii().parse::<f64>() {
-        Ok(float) if !float.is_finite() && !text.contains(|c: char| c.is_ascii_digit()) => not_finite(),
-        Ok(_) => errors::numeric_overflow(),
-        Err(_) => errors::invalid_text(Type::Numeric(None), text),
+        Ok(float) if float.is_infinite() && !text.contains(|c: char| c.is_ascii_digit()) => infinite(),
+        Ok(float) if !float.is_nan() => errors::numeric_overflow(),
+        _ => errors::invalid_text(Type::Numeric(None), text),
     }
 }
 
-pub(crate) fn not_finite() -> Error {
-    Error::new(Code::NotSupported, "a numeric cannot be NaN or infinite").with_hint("Use double precision.")
+pub(crate) fn infinite() -> Error {
+    Error::new(Code::NotSupported, "a numeric cannot be infinite").with_hint("Use double precision.")
 }

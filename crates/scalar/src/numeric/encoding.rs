@@ -9,7 +9,7 @@
 //! The scale comes last, where it only breaks ties. Up to 22 digits take at most 15 bytes, which a column holds inline.
 
 use super::decimal::{POWERS, divide, shifted};
-use super::{Decimal, Numeric, from_digits};
+use super::{Decimal, NAN, Numeric, from_digits};
 
 const ZERO: u8 = 0x80;
 /// The first byte of a number from 1 to 100. Those of nearby places lie on either side.
@@ -48,6 +48,7 @@ impl Numeric {
         if let Some(decimal) = Decimal::decode(bytes) {
             return decimal.into();
         }
+        assert!(bytes != NAN, "a NaN is never decoded");
         let (number, scale) = bytes.split_last_chunk().expect("a numeric ends with its scale");
         let negative = number[0] < ZERO;
         let mut bytes = number.iter().map(|&byte| if negative { !byte } else { byte });
@@ -128,6 +129,7 @@ pub(crate) fn implied_zeros(bytes: &[u8]) -> usize {
     let (number, scale) = bytes.split_last_chunk().expect("a numeric ends with its scale");
     let byte = |at: usize| if number[0] < ZERO { !number[at] } else { number[at] };
     let place = match byte(0) {
+        _ if bytes == NAN => 0,
         HUGE => i32::from_be_bytes([1, 2, 3, 4].map(byte)) as usize,
         first => first.saturating_sub(UNITS).into(),
     };

@@ -1,19 +1,21 @@
 //! Exact decimal numbers, which keep their scale through arithmetic as PostgreSQL's do: `1.50 * 2.0` is `3.000`.
 //!
-//! There is no NaN and no infinity. Up to 38 digits need no allocation.
+//! There is no infinity, and [`nan`] has the one value that is no number. Up to 38 digits need no allocation.
 
 mod decimal;
 mod digits;
 mod elementary;
 mod encoding;
+mod nan;
 
 use dashu_int::ops::{BitTest, DivRem, UnsignedAbs};
 use dashu_int::{IBig, UBig};
 use deltaflow_model::{Result, Type};
 
 pub(crate) use decimal::Decimal;
-pub(crate) use digits::{from_digits, not_finite};
+pub(crate) use digits::{from_digits, infinite};
 pub(crate) use encoding::{comparable, implied_zeros};
+pub(crate) use nan::NAN;
 
 use crate::{errors, work};
 

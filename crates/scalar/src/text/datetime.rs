@@ -6,12 +6,16 @@ use deltaflow_model::{Code, DateOrder, Error, Result, Type};
 use super::print_integer;
 use super::spellings::DateFields;
 use crate::calendar::{self, DAY, HOUR, MINUTE, SECOND};
+use crate::infinity::{self, FUTURE, PAST};
 use crate::zones::Zone;
 use crate::{check_range, errors};
 
 /// Appends a timestamp, in Unix microseconds, as `2027-01-01T03:00:00.25Z`, without quotes. RFC 3339 stops at the
-/// years 0 and 9999; beyond them the year has a sign, as in ISO 8601.
+/// years 0 and 9999; beyond them the year has a sign, as in ISO 8601. The infinities are `infinity` and `-infinity`.
 pub fn print_rfc3339(micros: i64, out: &mut Vec<u8>) {
+    if let Some(name) = infinity::name(micros) {
+        return out.extend_from_slice(name);
+    }
     let (date, time) = calendar::split(micros);
     match date.year() {
         ..0 => out.push(b'-'),
@@ -25,6 +29,9 @@ pub fn print_rfc3339(micros: i64, out: &mut Vec<u8>) {
 }
 
 pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
+    if let Some(name) = infinity::name(word) {
+        return out.extend_from_slice(name);
+    }
     let (date, time) = if ty == Type::Date { (calendar::date(word), 0) } else { calendar::split(word) };
     let (after_christ, year) = date.year_ce();
     print_date(year, date, out);
@@ -42,6 +49,9 @@ pub(super) fn print(word: i64, ty: Type, out: &mut Vec<u8>) {
 
 /// Prints an instant as the local time of `zone`, with its offset. JSON has a `T`, and always has the offset's minutes.
 pub(crate) fn print_in_zone(instant: i64, zone: &Zone, is_for_json: bool, out: &mut Vec<u8>) {
+    if let Some(name) = infinity::name(instant) {
+        return out.extend_from_slice(name);
+    }
     let local = zone.local(instant);
     let (date, time) = calendar::split(local);
     let (after_christ, year) = date.year_ce();
@@ -111,7 +121,8 @@ pub(super) fn parse_name(text: &str, ty: Type) -> Result<i64> {
     let refusal = errors::invalid_text(ty, text);
     match text.trim_ascii().to_ascii_lowercase().as_str() {
         "epoch" if ty != Type::Time => Ok(0),
-        "infinity" | "-infinity" if ty != Type::Time => Err(errors::infinite_time()),
+        "infinity" | "+infinity" if ty != Type::Time => Ok(FUTURE),
+        "-infinity" if ty != Type::Time => Ok(PAST),
         "now" | "today" | "tomorrow" | "yesterday" => Err(refusal.with_hint("Use now().")),
         _ => Err(refusal.with_hint(if ty == Type::Time {
             "Write it as 09:30:00."

@@ -70,6 +70,10 @@ pub(crate) fn format_number(number: Numeric, template: &str) -> Result<String> {
     Ok(template.print(rounded.is_negative(), &rounded.abs().to_string()))
 }
 
+pub(crate) fn format_nan(template: &str) -> Result<String> {
+    Ok(NumberTemplate::parse(template)?.print(false, "NaN"))
+}
+
 /// Prints a float of type `ty`, without the decimals that are beyond its precision.
 pub(crate) fn format_float(float: f64, ty: Type, template: &str) -> Result<String> {
     let template = NumberTemplate::parse(template)?;

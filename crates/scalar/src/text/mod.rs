@@ -18,14 +18,14 @@ pub(crate) use datetime::print_in_zone;
 pub use datetime::print_rfc3339;
 pub use deltaflow_model::DateOrder;
 use deltaflow_model::{Code, EnumType, Error, Result, Type, ValueRef, float_to_word, word_to_float};
-pub(crate) use digits::{check_number_template, format_float, format_number, scan_number};
+pub(crate) use digits::{check_number_template, format_float, format_nan, format_number, scan_number};
 pub use local::LocalTime;
 pub(crate) use scan::{check_scan_template, scan_timestamp};
 pub use template::template_resolution;
 pub(crate) use template::{format_interval, format_timestamp};
 pub use time_format::{TimeFormat, count_in_micros};
 
-use crate::numeric::{Numeric, implied_zeros};
+use crate::numeric::{NAN, Numeric, implied_zeros};
 use crate::{Interval, array, check_range, errors, json, record, regproc};
 
 /// Reads `text` for a column of type `ty`, rounding or refusing to fit it. RFC 3339 timestamps are understood too.
@@ -44,6 +44,7 @@ pub fn parse<'a>(text: &'a str, ty: Type, scratch: &'a mut Vec<u8>) -> Result<Va
         Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name => {
             return fit(text, ty).map(|text| ValueRef::Bytes(text.as_bytes()));
         }
+        Type::Numeric(_) if text.trim_ascii().eq_ignore_ascii_case("nan") => scratch.extend(NAN),
         Type::Numeric(_) => Numeric::parse(text)?.fit(ty)?.encode(scratch),
         Type::Interval => text.parse::<Interval>()?.encode(scratch),
         Type::Enum(definition) => {
@@ -70,6 +71,7 @@ pub fn print(value: ValueRef<'_>, ty: Type, out: &mut Vec<u8>) {
         (ValueRef::Word(word), Type::Time) => datetime::print_time(word as u64, out),
         (ValueRef::Word(word), Type::RegProc) if let Some(name) = regproc::name_of(word) => out.extend(name.bytes()),
         (ValueRef::Word(word), _) => print_integer(word, 1, out),
+        (ValueRef::Bytes(NAN), Type::Numeric(_)) => out.extend_from_slice(b"NaN"),
         (ValueRef::Bytes(bytes), Type::Numeric(_)) => Numeric::decode(bytes).print(out),
         (ValueRef::Bytes(bytes), Type::Interval) => interval::print(Interval::decode(bytes), out),
         (ValueRef::Bytes(bytes), Type::Array(_) | Type::Int2Vector) => array::print_text(bytes, ty, out),

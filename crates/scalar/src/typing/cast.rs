@@ -2,7 +2,7 @@
 
 use deltaflow_model::{Code, Element, Error, Result, Type, Value, ValueRef};
 
-use crate::numeric::{Numeric, numeric_type, scale_of, whole_digits_of};
+use crate::numeric::{NAN, Numeric, numeric_type, scale_of, whole_digits_of};
 pub(super) use crate::postgres::unconstrained as base;
 use crate::types::{TypeFamily, is_subtype, range};
 use crate::{Expr, Function, text};
@@ -118,7 +118,7 @@ impl Expr {
     pub fn with_known_scale(self) -> Self {
         const STEP: u32 = 10;
         let Self::Literal(Value::Bytes(encoded), Type::Numeric(None)) = self else { return self };
-        let number = Numeric::decode(&encoded);
+        let number = if encoded == NAN { Numeric::default() } else { Numeric::decode(&encoded) };
         let whole_digits = (number.whole_digits().max(1) as u32).next_multiple_of(STEP);
         Self::Literal(Value::Bytes(encoded), numeric_type(whole_digits as i32, number.scale() as i32))
     }

@@ -11,6 +11,7 @@ use deltaflow_model::{Alphabet, Code, Error, Result, float_to_word};
 use itertools::iproduct;
 
 use super::{json, pattern, time};
+use crate::infinity::{FUTURE, PAST};
 use crate::{BytesFunction, Comparison, Expr, Function, JsonFunction, MathFunction, TextFunction, TimeFunction};
 
 const NUMERIC: Type = Type::Numeric(None);
@@ -310,11 +311,12 @@ fn time_functions(forms: &mut Forms) {
         forms.call("to_char", &[ty, Text], Text, Function::Text(TextFunction::FormatNumber));
     }
     forms.call("to_char", &[Interval, Text], Text, Function::Time(ToChar));
-    for ty in [Date, Timestamp, TimestampTz, Interval] {
-        forms.built("isfinite", &[ty], |mut only| {
-            Ok(Expr::Case(vec![(!only.remove(0).test_null(), Expr::boolean(true))], Box::new(Expr::null(Bool))))
-        });
+    for ty in [Date, Timestamp, TimestampTz] {
+        forms.built("isfinite", &[ty], |mut only| Ok(!only.remove(0).is_among_infinities([PAST, FUTURE])));
     }
+    forms.built("isfinite", &[Interval], |mut only| {
+        Ok(Expr::Case(vec![(!only.remove(0).test_null(), Expr::boolean(true))], Box::new(Expr::null(Bool))))
+    });
     forms.built("make_timestamptz", &[Int4, Int4, Int4, Int4, Int4, Float8, Text], time::make_in_zone);
     forms.call("to_timestamp", &[Float8], TimestampTz, Function::Time(ToTimestamp));
     forms.call("make_time", &[Int4, Int4, Float8], Time, Function::Time(MakeTime));

@@ -8,7 +8,7 @@ use super::constants::check_constants;
 use super::forms::{self, Builder, Form, Meaning};
 use super::{array, json, numeric, overload, special};
 use crate::types::TypeFamily;
-use crate::{Coercion, Comparison, Expr, Function, JsonFunction, TextFunction};
+use crate::{Coercion, Comparison, Expr, Function, JsonFunction, TextFunction, infinity};
 
 /// The overload of a function that suits some arguments.
 pub struct Signature {
@@ -161,7 +161,7 @@ impl Signature {
                 let ty = numeric::result_type(function, &arguments);
                 Expr::Call(function, arguments, ty)
             }
-            Meaning::Call(function, ty) => Expr::Call(function, arguments, ty),
+            Meaning::Call(function, ty) => Expr::Call(function, infinity::with_checks(function, arguments), ty),
             Meaning::Not(function) => !Expr::Call(function, arguments, Type::Bool),
             Meaning::Built(build) => build(arguments)?,
             Meaning::Pattern(build) => build(arguments, self.alphabet)?,
@@ -271,7 +271,7 @@ fn as_words(sides: Vec<Expr>) -> Vec<Expr> {
         _ => return sides,
     }
     let as_word = |side: &Expr| match side {
-        Expr::Literal(_, Type::Numeric(Some((..=18, 0)))) => side.clone().convert(Type::Int8),
+        Expr::Literal(_, Type::Numeric(Some((..=18, 0)))) if !side.may_be_nan() => side.clone().convert(Type::Int8),
         _ => side.clone().unwrap_integer(),
     };
     let words = sides.iter().map(as_word).collect_vec();

@@ -7,7 +7,7 @@ use super::constants::check_constants;
 use crate::calendar::Unit;
 use crate::numeric::numeric_type;
 use crate::zones::is_utc;
-use crate::{Expr, Function, TimeFunction, errors};
+use crate::{Expr, Function, TimeFunction, errors, infinity};
 
 pub(super) fn date_trunc(arguments: Vec<Expr>) -> Result<Expr> {
     let (name, source) = setting(arguments)?;
@@ -33,7 +33,8 @@ pub(super) fn extract(arguments: Vec<Expr>) -> Result<Expr> {
         (Unit::Millisecond, _) => numeric_type(5, 3),
         _ => Type::Int4,
     };
-    Ok(Expr::Call(Function::Time(TimeFunction::Extract(unit)), vec![source], ty).into_numeric())
+    let function = Function::Time(TimeFunction::Extract(unit));
+    Ok(Expr::Call(function, infinity::with_checks(function, vec![source]), ty).into_numeric())
 }
 
 pub(super) fn date_part(mut arguments: Vec<Expr>) -> Result<Expr> {

@@ -93,7 +93,9 @@ impl Binder<'_> {
         if let Some(interval) = offset.as_interval().filter(|_| unconstrained(value.ty()) == Type::Time) {
             offset = Expr::parse(&format!("{} microseconds", interval.micros), offset_type)?;
         }
-        if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true) {
+        if Expr::call(">=", vec![offset.clone(), Expr::parse("0", offset_type)?])?.fold() != Expr::boolean(true)
+            || offset.may_be_nan()
+        {
             return Err(bad_offset());
         }
         // With months, a later timestamp's frame could start earlier near the end of a month, and frames must never

@@ -80,6 +80,8 @@ impl Binder<'_> {
         // A plain view's copy of the table has the limits from when that view was created.
         let table = column.and_then(|column| self.catalog.table(table_timed_by(&query.relation, column)?));
         let table = table.map(|table| with_lateness_as_of(table, self.catalog.resolution().lateness_as_of));
+        // An infinite time would be in no window, and an event time is never one.
+        let time = if table.as_ref().is_some_and(|table| !table.has_gained_event_time) { time } else { time.finite() };
         let is_aligned = name != "session" && time.ty() == Type::TimestampTz;
         let slide = self.length(lengths[0], is_aligned)?;
         let size = self.length(lengths[1], is_aligned)?;

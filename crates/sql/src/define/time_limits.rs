@@ -110,6 +110,7 @@ fn altered(old: &Table, set: &[(String, String)], reset: &[String]) -> Result<Ta
             invalid("the event_time column must be NOT NULL").with_hint("First use ALTER COLUMN ... SET NOT NULL.")
         );
     }
+    table.has_gained_event_time |= table.event_time != old.event_time;
     Ok(table)
 }
 

@@ -126,6 +126,13 @@ impl Sample {
                     if term.sql.contains("right(") && inputs.contains(&i32::MIN.to_string()) {
                         continue;
                     }
+                    // We refuse to measure an infinite time. PostgreSQL has `Infinity` for a field, nonsense for an age, and
+                    // null if the other operand is null.
+                    let is_no_number =
+                        ["NULL", "Infinity", "-Infinity"].contains(&&**theirs) || term.sql.contains("age(");
+                    if is_no_number && ours.as_ref().is_err_and(|it| it.message.contains("an infinite date")) {
+                        continue;
+                    }
                     return Err(format!("for {inputs:?}, {form} gives {ours:.200?}, and they {theirs:.200}"));
                 }
             }
@@ -259,6 +266,7 @@ fn is_our_limit(error: &Error) -> bool {
 /// Whether a numeric has the scale and the precision of its type.
 fn fits(value: ValueRef<'_>, ty: Type) -> bool {
     match ty {
+        Type::Numeric(_) if text::to_string(value, ty) == "NaN" => true,
         Type::Numeric(Some((MAX_PRECISION, scale))) => {
             text::to_string(value, ty).split('.').nth(1).map_or(0, str::len) == usize::from(scale)
         }

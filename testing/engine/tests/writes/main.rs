@@ -9,6 +9,7 @@ mod definition_races;
 mod excluded_rows;
 mod expiry;
 mod grammar;
+mod infinities;
 mod isolation;
 mod kept_meanings;
 mod large_writes;

@@ -174,7 +174,7 @@ async fn a_table_that_follows_debezium_does_not_pass_a_change_that_it_cannot_app
     engine.crash_and_restart().await;
     let sql = &engine.sql;
     for name in topics {
-        producer.send(name, 0, "", event("u", 1, if name == "unfit" { "infinity" } else { "2027-02-02" }));
+        producer.send(name, 0, "", event("u", 1, if name == "unfit" { "250000-01-01" } else { "2027-02-02" }));
         producer.send(name, 0, "", event("c", 2, "2027-01-01"));
     }
     producer.flush();

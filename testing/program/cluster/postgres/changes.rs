@@ -420,14 +420,14 @@ async fn a_key_that_the_partitions_do_not_enforce_is_no_key() {
 async fn a_row_that_is_spoilt_again_before_its_snapshot_still_arrives_once_it_fits() {
     let schema = "
         CREATE TABLE t (id int PRIMARY KEY, n date, body text); ALTER TABLE t ALTER body SET STORAGE EXTERNAL;
-        INSERT INTO t VALUES (1, 'infinity', repeat('x', 9000))";
+        INSERT INTO t VALUES (1, '250000-01-01', repeat('x', 9000))";
     let (database, engine) = replicating(schema, "TABLE t").await;
     let sql = &engine.sql;
     pause(&database, sql).await;
     database.run("UPDATE t SET n = '2027-01-01'").await;
     // The snapshot waits for this transaction, so the stream never gives it.
     let spoiler = database.connect_as("erp").await;
-    spoiler.batch_execute("BEGIN; UPDATE t SET n = 'infinity'").await.unwrap();
+    spoiler.batch_execute("BEGIN; UPDATE t SET n = '250000-01-01'").await.unwrap();
     sql.run("ALTER SOURCE erp RESUME").await;
     database.holds_up_snapshot().await;
     spoiler.batch_execute("COMMIT").await.unwrap();

@@ -41,7 +41,9 @@ async fn every_kind_of_reader_fails_until_the_last_refused_row_is_mended() {
     let mut subscription = ViewSubscription::new(engine.sql.0.clone(), "total");
     subscription.next().await.unwrap();
 
-    database.run("UPDATE prices SET due = 'infinity' WHERE id = 1; UPDATE prices SET pence = 'NaN' WHERE id = 2").await;
+    database
+        .run("UPDATE prices SET due = '250000-01-01' WHERE id = 1; UPDATE prices SET pence = 'Infinity' WHERE id = 2")
+        .await;
     let by_key = "SELECT pence FROM prices WHERE id = 3";
     let readers =
         ["TABLE total", "TABLE doubled", "TABLE plain", "TABLE third", "TABLE fourth", "TABLE prices", by_key];
@@ -70,7 +72,7 @@ async fn every_kind_of_reader_fails_until_the_last_refused_row_is_mended() {
     let sql = &engine.sql;
     let changes = "
         UPDATE prices SET pence = 5, id = 11 WHERE id = 1; UPDATE prices SET pence = 30 WHERE id = 3;
-        DELETE FROM prices WHERE id = 4; INSERT INTO prices VALUES (5, NULL, 50), (6, '-infinity', 0), (7, 'infinity', 0);
+        DELETE FROM prices WHERE id = 4; INSERT INTO prices VALUES (5, NULL, 50), (6, '260000-01-01', 0), (7, '250000-01-01', 0);
         DELETE FROM prices WHERE id = 7";
     database.run(changes).await;
     lacks(sql, "TABLE total", "prices", 3).await;
@@ -93,7 +95,7 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     let Engine { sql, .. } = &database.engine(&[]);
     let schema = "
         CREATE TABLE offers (due date); ALTER TABLE offers REPLICA IDENTITY FULL; CREATE TABLE days (day date PRIMARY KEY);
-        INSERT INTO offers VALUES ('infinity'), ('infinity'), ('2027-01-01'); INSERT INTO days VALUES ('infinity');
+        INSERT INTO offers VALUES ('250000-01-01'), ('250000-01-01'), ('2027-01-01'); INSERT INTO days VALUES ('250000-01-01');
         CREATE PUBLICATION erp FOR TABLE offers, days";
     database.run(schema).await;
     sql.run("CREATE TABLE offers (due date); CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM offers").await;
@@ -111,9 +113,9 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
 
     println!("a row that was purged here is not taken for the one that was refused");
     sql.run("PURGE FROM days WHERE true").await;
-    database.run("INSERT INTO days VALUES ('infinity')").await;
+    database.run("INSERT INTO days VALUES ('250000-01-01')").await;
     lacks(sql, "TABLE days", "days", 1).await;
-    database.run("DELETE FROM days WHERE day = '2027-01-01'; INSERT INTO days VALUES ('-infinity')").await;
+    database.run("DELETE FROM days WHERE day = '2027-01-01'; INSERT INTO days VALUES ('260000-01-01')").await;
     lacks(sql, "TABLE days", "days", 2).await;
     database.run("DELETE FROM days").await;
 
@@ -129,7 +131,7 @@ async fn the_count_of_refused_rows_follows_snapshots_truncations_and_options() {
     database.is_replicated(sql, "offers", "due").await;
 
     println!("a table that has left the publication, or whose source is dropped, is not taken for whole");
-    database.run("INSERT INTO offers VALUES ('infinity'); INSERT INTO days VALUES ('infinity')").await;
+    database.run("INSERT INTO offers VALUES ('250000-01-01'); INSERT INTO days VALUES ('250000-01-01')").await;
     lacks(sql, "TABLE days", "days", 1).await;
     database.run("ALTER PUBLICATION erp DROP TABLE days").await;
     sql.fails_with("erp", "has left the publication").await;
@@ -155,7 +157,7 @@ async fn a_row_that_has_expired_is_not_taken_for_a_refused_one() {
     // The keys of the second lot are too many to list.
     for (expired, rows) in [(-1, 1), (-2, 300)] {
         let first_slot = slot(sql).await;
-        database.run(&format!("INSERT INTO orders SELECT generate_series(1, {rows}), now(), 'infinity'")).await;
+        database.run(&format!("INSERT INTO orders SELECT generate_series(1, {rows}), now(), '250000-01-01'")).await;
         lacks(sql, "TABLE orders", "orders", rows).await;
         database.run(&format!("DELETE FROM orders WHERE id = {expired}; INSERT INTO marks VALUES (1)")).await;
         database.is_replicated(sql, "marks", "n").await;

@@ -199,8 +199,8 @@ async fn a_source_reports_the_rows_that_it_has_set_aside_until_they_are_dealt_wi
     sql.shows("erp", |line| line["status"] == "running" && line["refused_rows"] == 0).await;
 
     let changes = "
-        UPDATE prices SET valid_to = 'infinity' WHERE id = 1; UPDATE prices SET price = 'NaN' WHERE id = 2;
-        UPDATE prices SET sizes = '{{1},{2}}' WHERE id = 3; UPDATE offers SET valid_to = 'infinity'";
+        UPDATE prices SET valid_to = '250000-01-01' WHERE id = 1; UPDATE prices SET price = 'Infinity' WHERE id = 2;
+        UPDATE prices SET sizes = '{{1},{2}}' WHERE id = 3; UPDATE offers SET valid_to = '250000-01-01'";
     database.run(changes).await;
     sql.shows("erp", |line| line["refused_rows"] == 4).await;
     // No earlier version of those rows is left, with a key or without.
@@ -300,7 +300,7 @@ async fn a_row_that_comes_to_fit_arrives_with_the_large_value_that_its_update_le
     let table = "CREATE TABLE t (id int PRIMARY KEY, due date, body text NOT NULL)";
     let rows = "
         ALTER TABLE t ALTER body SET STORAGE EXTERNAL; CREATE PUBLICATION erp FOR TABLE t;
-        INSERT INTO t VALUES (1, 'infinity', repeat('x', 16000)), (2, '2027-01-01', repeat('x', 2000000))";
+        INSERT INTO t VALUES (1, '250000-01-01', repeat('x', 16000)), (2, '2027-01-01', repeat('x', 2000000))";
     database.run(&format!("{table}; {rows}")).await;
     sql.run(&format!("{table}; {}", database.source_setting_aside())).await;
     slot(sql).await;

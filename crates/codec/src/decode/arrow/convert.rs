@@ -16,7 +16,8 @@ use arrow_array::types::{
 use arrow_array::{Array, ArrowPrimitiveType, GenericListArray, NullArray, OffsetSizeTrait};
 use arrow_buffer::NullBuffer;
 use arrow_schema::{DataType, IntervalUnit, TimeUnit};
-use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word};
+use deltaflow_model::{Code, Error, Result, Type, ValueRef, float_to_word, is_infinite_time};
+use deltaflow_scalar::infinity::{from_parquet, is_time};
 use deltaflow_scalar::{Cost, Interval, array, check_range};
 use foldhash::HashMap;
 
@@ -258,8 +259,12 @@ impl Cells<'_, '_> {
         })
     }
 
-    /// Appends values that are stored as one word. `word` must preserve order, and returns `None` on overflow.
-    fn words<T: ArrowPrimitiveType<Native: Ord>>(self, word: impl Fn(T::Native) -> Option<i64>) -> Result<()> {
+    /// Appends values that are stored as one word. `word` must preserve order, and returns `None` on overflow. The numbers
+    /// by which DuckDB and backups write an infinite date or timestamp stand for that.
+    fn words<T: ArrowPrimitiveType<Native: Ord + TryInto<i64>>>(
+        self,
+        word: impl Fn(T::Native) -> Option<i64>,
+    ) -> Result<()> {
         let values = self.values.as_primitive::<T>().values();
         let ty = self.ty;
         let checked = |value| check_range(word(value).ok_or_else(|| out_of_range(ty))?, ty);
@@ -272,7 +277,12 @@ impl Cells<'_, '_> {
             self.builder.push_words(self.column, values.iter().map(|&value| word(value).unwrap_or_default()).collect());
             return Ok(());
         }
-        self.fill(|at, _| checked(values[at]).map(ValueRef::Word))
+        // The least number is no infinity: NumPy writes its missing time so.
+        let infinity = |value: T::Native| {
+            let number = value.try_into().ok().filter(|&number| is_time(ty) && number != i64::MIN)?;
+            Some(from_parquet(number, ty)).filter(|&word| is_infinite_time(word))
+        };
+        self.fill(|at, _| checked(values[at]).or_else(|error| infinity(values[at]).ok_or(error)).map(ValueRef::Word))
     }
 
     fn intervals<T: ArrowPrimitiveType>(self, interval: impl Fn(T::Native) -> Option<Interval>) -> Result<()> {

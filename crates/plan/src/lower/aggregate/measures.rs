@@ -25,7 +25,7 @@ pub(in crate::lower) struct Measure {
 /// How a measure combines its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::lower) enum MeasureKind {
-    /// The sum of integers or numerics, with null as zero.
+    /// The sum of integers or numerics, with null and `NaN` as zero.
     Sum,
     Least,
     Greatest,
@@ -156,8 +156,9 @@ impl MeasureBuilder<'_> {
     }
 
     /// Sums numerics. The sum has the greatest scale among the `original` values. `DISTINCT` strips `value` of its
-    /// scale, so the scale is measured separately.
+    /// scale, so the scale is measured separately. The `NaN`s are counted, so that the sum recovers when the last has gone.
     fn numeric_sum(&mut self, value: Expr, original: Expr) -> Expr {
+        let may_be_nan = original.may_be_nan();
         let scale = match original.ty() {
             Type::Numeric(Some((_, scale))) => Expr::Literal(i64::from(scale).into(), Type::Int4),
             _ => {
@@ -165,7 +166,8 @@ impl MeasureBuilder<'_> {
                 every_row.measure(MeasureKind::Greatest, call("scale", [original]))
             }
         };
-        self.measure(MeasureKind::Sum, value).with_scale(scale)
+        let sum = self.measure(MeasureKind::Sum, value.clone()).with_scale(scale);
+        if may_be_nan { case(self.any(value.test_nan()), Expr::nan(sum.ty()), sum) } else { sum }
     }
 
     /// Sums integers as a numeric, which no number of rows can overflow.

@@ -117,7 +117,7 @@ fn rebind_view(old: &View, before: &Catalog, draft: &Catalog) -> Result<View, Ob
                 LostQuotes::OfConstant => {
                     constants_of_query(&old.relation).agree_with(&old.sql, &constants_of_query(&relation))
                 }
-                LostQuotes::OfName => meaning_of(&old.relation) == meaning_of(&relation),
+                LostQuotes::OfName => meaning_of(&old.relation) == meaning_of(&without_finite_checks(&relation)),
             };
             if !is_faithful {
                 return Ok(None);
@@ -139,6 +139,14 @@ fn rebind_view(old: &View, before: &Catalog, draft: &Catalog) -> Result<View, Ob
 /// The views beneath `old` have their former forms in the catalog `before`, and a plain one is part of its stored form.
 fn bind_as_before(old: &View, syntax: &ViewSyntax, before: &Catalog) -> Result<Relation, Error> {
     Ok(limit_drift(before, &bind_query(&before.known_to(old), syntax)?.query.relation))
+}
+
+/// Releases before 0.4.0 had no infinite times, and so stored no checks for them.
+fn without_finite_checks(relation: &Relation) -> Relation {
+    relation.rewrite(|_, mut operator| {
+        operator.exprs_mut().into_iter().for_each(|expr| expr.drop_finite_checks(&mut |_| true));
+        operator.into()
+    })
 }
 
 /// Releases before 0.4.0 did not record which lateness a final view waits for. It is the latest that gives the constants of

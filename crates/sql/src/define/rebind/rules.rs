@@ -60,7 +60,7 @@ fn rebind_rule(
             let old = Expr::from_stored(rule);
             let mended = StoredExpr { sql: constants_of_rule(&old).mend(&rule.sql), ..rule.clone() };
             match (mended.sql != rule.sql).then(|| infer_names(catalog, table, place, &mended)) {
-                Some(Ok(exact)) if exact.expr == old => return Ok(exact.stored(mended.sql)?),
+                Some(Ok(exact)) if is_stored_as(&exact, &old) => return Ok(exact.stored(mended.sql)?),
                 _ => infer_names(catalog, table, place, rule)?,
             }
         }
@@ -126,6 +126,13 @@ fn infer_names(
     if is_faithful { Ok(new) } else { Err(Doubt::Misprinted.into()) }
 }
 
+/// Whether an earlier release would have stored `rule` as `old`. It had no infinite times, and so no checks for them.
+fn is_stored_as(rule: &BoundRule, old: &Expr) -> bool {
+    let mut unchecked = rule.expr.clone();
+    unchecked.drop_finite_checks(&mut |_| true);
+    unchecked == *old
+}
+
 /// The names in a rule's text, in the order in which the binder meets them, each with the column that it is taken for.
 type Naming = Vec<(String, usize)>;
 /// In a [`Naming`], this says that the name is the table's.
@@ -165,7 +172,7 @@ impl NamingSearch<'_> {
         let mut untried = Vec::new();
         while self.dead_ends < MAX_DEAD_ENDS {
             match self.bind(catalog, start, &naming).map_err(|unbound| *unbound) {
-                Ok(bound) if bound.expr == *self.old => return Some(bound),
+                Ok(bound) if is_stored_as(&bound, self.old) => return Some(bound),
                 Ok(bound) => {
                     if let Some(exact) = self.reordered(catalog, start, &naming, &bound) {
                         return Some(exact);
@@ -220,7 +227,7 @@ impl NamingSearch<'_> {
         let moved = |(name, column): &(String, usize)| {
             (name.clone(), order.iter().position(|it| it == column).map_or(*column, |at| self.read[at]))
         };
-        self.bind(catalog, start, &naming.iter().map(moved).collect()).ok().filter(|it| it.expr == *self.old)
+        self.bind(catalog, start, &naming.iter().map(moved).collect()).ok().filter(|it| is_stored_as(it, self.old))
     }
 
     /// Columns that have exchanged their names are recognized only by a reading that equals the stored form.
