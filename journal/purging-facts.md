@@ -16,4 +16,8 @@ Both new ways use one analysis, `crates/ir/src/lineage.rs`, which `SHOW ERRORS` 
 
 **A wrong guess.** We first added to each restated condition that some column of the source is not null. That guard read columns which the next view in a chain did not pass on, so the chain was never restated. It is now added only under an outer join.
 
-**What cannot be found** is a fact whose source has expired, by a condition on a column that the fact lacks. Nothing in the engine relates the two any more, and the statement gives a notice.
+**What cannot be found** is a fact whose source has expired, by a condition on a column that the fact lacks. Nothing in the engine relates the two any more, and the statement at first went ahead with a notice.
+
+**Such a purge is now refused**, and so is one that cannot search the view. A program that erases a person sees only that the statement succeeded, so success must mean that nothing is left.
+We weighed a word in the statement against an option of the sink, and took the option (`partial_purges`): it names the table that may keep rows, and each sink on the way must agree.
+We did not exempt sources that have never lost a row. A `TRUNCATE` or a delete leaves no trace in the catalog, so that could not be proved.

@@ -23,4 +23,8 @@ A row that breaks the view still stops the sink, since the view then has no answ
 **A wrong guess.** The replay at first left out only the rows of a table's own purges. A `TRUNCATE` makes another table, so a row that was truncated and then purged was written after the purge.
 The seeded test in `testing/program/api/kept_facts.rs` found that once its sink was slow enough. A purge now applies to the tables whose place its own has taken.
 
-**What is left.** A view that is suspended or broken for longer than the log keeps its ticks, which is at least 70 s, had no rows that a sink could follow. A restored log has no ticks before its backup. In both cases the sink says `missed`.
+**What is left.** A view that is suspended or broken for longer than the log keeps its ticks, which is at least 70 s, had no rows that a sink could follow. A restored log has no ticks before its backup. In both cases the sink at first went on and said `missed`.
+
+**It now stops instead.** No design above finds those rows, since nothing has them any more. But a table that goes on past a gap looks whole to its readers, and a note in `SHOW SINKS` does not reach them.
+So the sink keeps its table at the last time that was whole, until `on_divergence = 'continue'` lets it go on, as a Debezium source does. The cost is one more step after a restore, or after a bad row in a keyed table.
+A sink whose query cannot lose a key other than by expiry never stops for this.

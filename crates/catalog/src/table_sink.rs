@@ -21,6 +21,10 @@ pub struct TableSink {
     pub table: String,
     /// Whether a row stays in the table when it leaves the view. Otherwise the table equals the view, and is read-only.
     pub ignores_deletes: bool,
+    /// Whether it goes on after an absence in which it may have missed rows of the view. Otherwise it stops.
+    pub may_diverge: bool,
+    /// Whether a purge goes ahead even if it may not find all that the sink has made of its rows. Otherwise it is refused.
+    pub allows_partial_purges: bool,
 }
 
 impl TableSink {

@@ -53,6 +53,7 @@ async fn rows_that_came_and_went_while_the_view_was_away_are_found_in_the_ticks(
     let engine = Engine::with(ORDERS).await;
     kinds(&engine, "seen").await;
     let meanwhile = [
+        "ALTER SINK keep SET (partial_purges = 'allow')",
         "ALTER MATERIALIZED VIEW open SUSPEND",
         "INSERT INTO orders VALUES (1, 'a'), (2, 'b', 'secret')",
         "UPDATE orders SET kind = 'changed'",
@@ -146,12 +147,41 @@ async fn a_purge_by_a_column_that_is_not_passed_on_reaches_the_facts_of_rows_tha
     run(&engine, &scans).await;
     assert_eq!(kinds(&engine, "history").await.as_array().unwrap().len(), 6);
     let left = async || engine.rows("SELECT parcel || kind FROM history ORDER BY 1").await;
-    let answer = engine.sql("PURGE FROM scans WHERE driver = 'ann'").await.expect(200);
+    let purge = "PURGE FROM scans WHERE driver = 'ann'";
+    engine.sql(purge).await.fails(400, "dependent_objects");
+    assert_eq!(engine.rows("SELECT count(*)::int FROM scans").await, json!([[6]]));
+    // The refusal has not left the sink waiting.
+    run(&engine, &["INSERT INTO scans VALUES (3, 3, 'b', 9, 'bob')"]).await;
+    assert_eq!(kinds(&engine, "history").await.as_array().unwrap().len(), 6);
+    run(&engine, &["ALTER SINK keep SET (partial_purges = 'allow')"]).await;
+    let answer = engine.sql(purge).await.expect(200);
     assert!(answer["notices"].to_string().contains("may keep rows that had left"), "{answer}");
     assert_eq!(left().await, json!([["1b"], ["2a"], ["2b"], ["3a"], ["3b"]]));
     // A row that has found no depot did not come of one without a name.
     run(&engine, &["PURGE FROM depots WHERE name IS NULL OR name = 'Bonn'"]).await;
     assert_eq!(left().await, json!([["1b"], ["2a"], ["2b"], ["3b"]]));
+}
+
+#[tokio::test]
+async fn a_sink_that_may_have_missed_a_deleted_row_stops_until_it_is_told_to_go_on() {
+    let engine = Engine::with(
+        "CREATE TABLE orders (parcel int PRIMARY KEY, kg text);
+         CREATE MATERIALIZED VIEW weighed AS SELECT parcel, kg::int AS kind FROM orders;
+         CREATE TABLE weights (parcel int PRIMARY KEY, kind int);
+         CREATE SINK keep FROM weighed INTO TABLE weights (deletes = 'ignore')",
+    )
+    .await;
+    kinds(&engine, "weights").await;
+    run(&engine, &["INSERT INTO orders VALUES (1, '12,5')", "INSERT INTO orders VALUES (2, '7')"]).await;
+    run(&engine, &["DELETE FROM orders", "INSERT INTO orders VALUES (3, '8')"]).await;
+    // Until its next attempt, the sink still shows the row that broke the view.
+    while !settle(&engine).await.expect("the sink has stopped").contains("on_divergence = 'continue'") {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    assert_eq!(engine.rows("TABLE weights").await, json!([]));
+    run(&engine, &["ALTER SINK keep SET (on_divergence = 'continue')"]).await;
+    assert_eq!(kinds(&engine, "weights").await, json!([[3, 8]]));
+    assert!(status(&engine, "missed").await.to_string().contains("a later row or a delete"));
 }
 
 #[tokio::test]

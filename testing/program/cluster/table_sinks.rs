@@ -125,5 +125,9 @@ async fn a_spool_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
     comes_out_right(&sql).await;
     drop(cluster);
     let restored = Cluster::up(&format!("--nodes 12 --restore {}", backups.path().display()), &[]).await;
-    comes_out_right(&Sql::at(restored.listing().http)).await;
+    // A restored log cannot show that nothing came and went between the sink's last commit and the backup.
+    let sql = Sql::at(restored.listing().http);
+    sql.fails_with("keep", "on_divergence").await;
+    sql.run("ALTER SINK keep SET (on_divergence = 'continue')").await;
+    comes_out_right(&sql).await;
 }

@@ -2,7 +2,7 @@
 //!
 //! The log's last ticks give exactly those. Its files give only the rows that it has held back from expiry, all at once.
 //!
-//! Invariant: a sink passes no time without the last row that the view had for each key, unless it says that it may have.
+//! Invariant: a sink passes no time without the last row that the view had for each key, unless its user has allowed that.
 //! See `journal/what-a-sink-has-missed.md`.
 
 use std::collections::BTreeSet;
@@ -13,6 +13,7 @@ use deltaflow_catalog::{Catalog, View};
 use deltaflow_cluster::{ChangeSet, ViewRerun};
 use deltaflow_log::LogSpan;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
+use deltaflow_scalar::postgres;
 use parking_lot::Mutex;
 
 use super::rows::SinkRows;
@@ -71,7 +72,16 @@ impl TableSinkInstance<'_> {
             _ => {}
         }
         if !self.keeps_keys(|_| true) {
-            self.note_missed(from, "any rows that a later row or a delete took out of the view before it could go on");
+            let rows = "any rows that a later row or a delete took out of the view before it could go on";
+            if !self.sink.may_diverge {
+                let message = format!(
+                    "the sink was away, and can no longer find {rows}. To carry on without them, run \
+                     ALTER SINK {} SET (on_divergence = 'continue')",
+                    postgres::quoted(&self.connector.name)
+                );
+                return Err(Error::new(Code::HistoryGone, message));
+            }
+            self.note_missed(from, rows);
         }
         if until.since(from) > slack { self.write_expired(from, until).await } else { Ok(()) }
     }

@@ -5,7 +5,7 @@
 //! writes whatever the view still has for them. Rows that have left the view are [traced](super::traced_facts) instead.
 //!
 //! Invariant: both sides of that question are of one time, so no row that merely expires is taken for a purged one. The sinks
-//! write nothing from after that time until the commit. See `journal/sinks-into-tables.md`.
+//! write nothing from after that time until the commit. A purge that may not find all such rows is refused, unless the sink allows it. See `journal/sinks-into-tables.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use deltaflow_catalog::{Catalog, CatalogChange, Edit, Item, Purge, PurgeMethod, TableSink};
 use deltaflow_ir::{JoinType, Operator, Relation};
 use deltaflow_model::{Code, Error, Result, Table, Value, ValueRef};
-use deltaflow_scalar::{Comparison, Expr};
+use deltaflow_scalar::{Comparison, Expr, postgres};
 
 use super::purge::purge_among;
 use super::shadow_lease::ShadowViews;
@@ -143,8 +143,8 @@ impl SqlSession {
         let mut facts = PurgedFacts([(purge.table.name.clone(), PurgedRows::of(purge))].into());
         let mut unvisited = vec![purge.table.name.clone()];
         while let Some(table) = unvisited.pop() {
-            for (_, sink) in catalog.table_sinks_reading(&table) {
-                let mut found = self.facts_from(&table, sink, &facts, purge).await?;
+            for (connector, sink) in catalog.table_sinks_reading(&table) {
+                let mut found = self.facts_from(&table, (&connector.name, sink), &facts, purge).await?;
                 if let Some(known) = facts.0.get(&sink.table) {
                     found.conditions.extend(known.conditions.iter().cloned());
                     found.keys.extend(known.keys.iter().cloned());
@@ -168,7 +168,7 @@ impl SqlSession {
     async fn facts_from(
         &mut self,
         name: &str,
-        sink: &TableSink,
+        (sink_name, sink): (&str, &TableSink),
         facts: &PurgedFacts,
         purge: &Purge,
     ) -> Result<PurgedRows> {
@@ -191,24 +191,40 @@ impl SqlSession {
         let is_running = catalog.is_running(catalog.require_materialized_view(&sink.view)?.id);
         queries.extend(is_running.then(|| facts.lost_by(sink, &found, &catalog)).transpose()?);
         let mut is_searched = is_running;
+        if !is_restated && sink.ignores_deletes {
+            self.accept_partial_purge(
+                sink_name,
+                sink,
+                &format!("rows that had left view \"{}\" before the purge", sink.view),
+            )?;
+        }
         if !queries.is_empty() {
             let keys =
                 self.keys_of(Relation::from(Operator::Union { inputs: queries }).distinct(), sink, purge).await?;
             is_searched &= keys.is_some();
             found.keys.extend(keys.into_iter().flatten());
         }
-        let TableSink { table, view, .. } = sink;
-        let message = match is_searched {
-            _ if is_restated => return Ok(found),
-            true if !sink.ignores_deletes => return Ok(found),
-            true => format!("table \"{table}\" may keep rows that had left view \"{view}\" before the purge"),
-            false => format!("table \"{table}\" may keep what came of the purged rows, since its view cannot be read"),
-        };
-        if self.notices.iter().all(|notice| notice.message != message) {
+        if !is_restated && !is_searched {
+            self.accept_partial_purge(sink_name, sink, "what came of the purged rows, since its view cannot be read")?;
+        }
+        Ok(found)
+    }
+
+    /// Fails because the table of the `sink` with this `name` may keep `what`, or gives a notice if the sink allows that.
+    fn accept_partial_purge(&mut self, name: &str, sink: &TableSink, what: &str) -> Result<()> {
+        let message = format!("table \"{}\" may keep {what}", sink.table);
+        if !sink.allows_partial_purges {
+            let hint = format!(
+                "Nothing has been purged. Purge by columns that the view passes on to that table. To go ahead as it is, run \
+                 ALTER SINK {} SET (partial_purges = 'allow'), and purge the rest from that table yourself.",
+                postgres::quoted(name)
+            );
+            return Err(Error::new(Code::DependentObjects, format!("cannot purge all: {message}")).with_hint(hint));
+        } else if self.notices.iter().all(|notice| notice.message != message) {
             let hint = "That table lacks a column that the condition reads. Purge its rows by the columns that it has.";
             self.notices.push(SqlNotice { message, hint });
         }
-        Ok(found)
+        Ok(())
     }
 
     /// The keys that `query` gives for the table of `sink`, or one more than is allowed. A purge that must do without the

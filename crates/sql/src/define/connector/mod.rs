@@ -143,7 +143,13 @@ fn default_flow(
         }
         (ExternalSystem::Table(table), ConnectorKind::Sink, [view]) => {
             let table = names::table(catalog, table)?.name.clone();
-            Flow::TableSink(TableSink { view: view.clone(), table, ignores_deletes: false })
+            Flow::TableSink(TableSink {
+                view: view.clone(),
+                table,
+                ignores_deletes: false,
+                may_diverge: false,
+                allows_partial_purges: false,
+            })
         }
         (ExternalSystem::Table(_), ..) => {
             return Err(invalid("only a sink writes into a table, and it needs FROM and the name of one view"));

@@ -41,10 +41,10 @@ pub(super) fn alter(connector: &mut Connector, options: &[(String, ConnectorOpti
         return Err(invalid("an archive has no option that can be altered")
             .with_hint(format!("Its retention is that of table \"{}\", which ALTER TABLE can set.", archive.table)));
     }
-    if let Flow::TableSink(_) = connector.flow {
-        return Err(invalid("a sink into a table has no option that can be altered").with_hint("Create it again."));
-    }
     let mut alterable = endpoint_options(&connector.flow).to_vec();
+    if let Flow::TableSink(_) = connector.flow {
+        alterable.extend(["on_divergence", "partial_purges"]);
+    }
     if let Flow::KafkaSource(_) = connector.flow {
         alterable.extend(["epoch_unit", "date_order", "replica_identity", "nulls", "on_divergence", "exact"]);
     }
@@ -159,6 +159,12 @@ impl Given<'_> {
             ("deletes", Flow::TableSink(sink)) => {
                 sink.ignores_deletes = self.one_of([("apply", false), ("ignore", true)])?.unwrap_or(false);
             }
+            ("on_divergence", Flow::TableSink(sink)) => {
+                sink.may_diverge = self.one_of([("stop", false), ("continue", true)])?.unwrap_or(false);
+            }
+            ("partial_purges", Flow::TableSink(sink)) => {
+                sink.allows_partial_purges = self.one_of([("refuse", false), ("allow", true)])?.unwrap_or(false);
+            }
             (name, _) => unreachable!("option {name} is listed for this kind of connector"),
         }
         Ok(())
@@ -224,7 +230,7 @@ fn own_options(flow: &Flow) -> &'static [&'static str] {
         Flow::KafkaSink(_) => &["topic", "format", "key"],
         Flow::PostgresSource(_) => &["database", "publication", "refused", "on_refused", "inherited_rows"],
         Flow::PostgresSink(_) => &["database", "schema"],
-        Flow::TableSink(_) => &["deletes"],
+        Flow::TableSink(_) => &["deletes", "on_divergence", "partial_purges"],
         Flow::Archive(_) => &[],
     }
 }
