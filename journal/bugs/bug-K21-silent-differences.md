@@ -38,3 +38,9 @@ A fix needs all of these at once:
 - A definition from before the change keeps unsigned zeros, since `round(x)::text` of a small negative number would turn from `0` into `-0` in stored keys and sinks.
 
 A cheaper way, to keep the sign only within one expression, would make `(-x)::text` depend on whether the planner computes `-x` in an earlier operator. That is worse than a zero that never has a sign.
+
+**A third look, after [infinite times](../infinity-and-nan.md) were added.** No prototype was built, and zero stays unsigned. An infinity is one more value with a word of its own, so keys, indexes and comparisons needed no change.
+A negative zero is a second word for a value that must compare equal to the first, so that design does not carry over. Of the five needs above, the third decides:
+the log, the key tables, the key groups, Parquet's statistics and Kafka's partitions all take a key to be its stored words, and released tables have floats in their keys.
+A signed key needs each of those to compare by another word than it stores. Keeping the sign in all other columns would still need the other four, and would leave `x::text` depending on whether `x` is in a key.
+So a fix is possible, but it is a change to how every store compares keys, for a difference that shows only in text and in `atan2`.

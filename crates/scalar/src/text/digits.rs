@@ -70,8 +70,15 @@ pub(crate) fn format_number(number: Numeric, template: &str) -> Result<String> {
     Ok(template.print(rounded.is_negative(), &rounded.abs().to_string()))
 }
 
+/// Prints a numeric `NaN`. With room for fewer than its three letters, it overflows as an infinite float does.
 pub(crate) fn format_nan(template: &str) -> Result<String> {
-    Ok(NumberTemplate::parse(template)?.print(false, "NaN"))
+    let template = NumberTemplate::parse(template)?;
+    let has_ordinal = template.places.iter().any(|place| matches!(place, NumberPlace::Ordinal { .. }));
+    match template.whole.len() {
+        ..3 => Ok(template.print(false, "Infinity")),
+        _ if has_ordinal && !template.has(NumberPlace::Point) => Err(errors::invalid_text(Type::Int4, "NaN")),
+        _ => Ok(template.print(false, "NaN")),
+    }
 }
 
 /// Prints a float of type `ty`, without the decimals that are beyond its precision.

@@ -338,11 +338,11 @@ fn values_have_postgresqls_order_and_binary_form() {
         // A `json` has no order of its own.
         let key = if ty == Type::Json { Type::Text } else { ty };
         let query = format!("SELECT {send}(v::{ty}) FROM unnest($1::text[]) v ORDER BY v::{key}, v::{ty}::text");
-        let theirs: Vec<Vec<u8>> =
-            client.query(&query, &[&values::of(ty)]).unwrap().iter().map(|row| row.get(0)).collect();
+        let texts = [values::of(ty), values::not_finite(ty)].concat();
+        let theirs: Vec<Vec<u8>> = client.query(&query, &[&texts]).unwrap().iter().map(|row| row.get(0)).collect();
         let parse = |text| text::parse(text, ty, &mut Vec::new()).unwrap().to_value();
         let canonical = |value: &Value| Expr::Literal(value.clone(), ty).canonical().evaluate_constant();
-        let ours: Vec<Value> = values::of(ty)
+        let ours: Vec<Value> = texts
             .into_iter()
             .map(parse)
             .sorted_by_key(|value| {
@@ -363,9 +363,12 @@ fn for_each_sample(test: impl Fn(&mut Sample, &Dice)) {
     let postgres = Postgres::start();
     for seed in seeds(0..1) {
         let dice = Dice::new(seed);
-        let mut sample = Sample::new(&postgres, &dice, 60);
-        test(&mut sample, &dice);
-        sample.finish(&format!(" (replay: DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test expressions)"));
+        let replay = format!(" (replay: DELTAFLOW_SEEDS={seed} cargo test -p deltaflow-tests --test expressions)");
+        for (sample_of, rows) in [(Sample::new as fn(_, _, _) -> _, 60), (Sample::with_infinities, 30)] {
+            let mut sample: Sample = sample_of(&postgres, &dice, rows);
+            test(&mut sample, &dice);
+            sample.finish(&replay);
+        }
     }
 }
 

@@ -29,6 +29,8 @@ pub(crate) struct Sample {
     client: Client,
     rows: Chunk,
     mismatches: Vec<String>,
+    /// Whether it has infinite times and numeric `NaN`s, for which we may fail where PostgreSQL gives no number.
+    has_infinities: bool,
 }
 
 /// How closely the two sides must agree.
@@ -45,6 +47,12 @@ pub(crate) enum Agreement {
 impl Sample {
     pub(crate) fn new(postgres: &Postgres, dice: &Dice, rows: usize) -> Self {
         Self::of_values(postgres, dice, rows, values::of)
+    }
+
+    /// A sample in which about a third of the times are infinite, and a fifth of the numerics are `NaN`.
+    pub(crate) fn with_infinities(postgres: &Postgres, dice: &Dice, rows: usize) -> Self {
+        let values = |ty| [values::of(ty), values::not_finite(ty).repeat(3)].concat();
+        Self { has_infinities: true, ..Self::of_values(postgres, dice, rows, values) }
     }
 
     /// A sample whose terms are built, computed and printed in `locale` on this thread. It has times near changes of clocks.
@@ -76,7 +84,7 @@ impl Sample {
         };
         let rows = texts.iter().map(|row| (row.iter().zip(&types).map(value).collect_vec(), 1));
         let rows = Chunk::from_rows(&types.iter().map(|ty| ty.layout()).collect_vec(), rows);
-        Self { client, rows, mismatches: Vec::new() }
+        Self { client, rows, mismatches: Vec::new(), has_infinities: false }
     }
 
     pub(crate) fn compare(&mut self, term: &Term, agreement: Agreement) {
@@ -95,6 +103,8 @@ impl Sample {
         let (expr, their_type) = match (term.expr(), prepared) {
             (Ok(expr), Ok(statement)) => (expr, statement.columns()[0].type_().name().to_owned()),
             (Err(_), Err(_)) => return Ok(()),
+            // PostgreSQL looks at no unit or zone of an infinite time. The other samples judge which constants we refuse.
+            (Err(_), _) if self.has_infinities => return Ok(()),
             (Ok(expr), Err(error)) => {
                 return Err(format!(
                     "we made {expr}, but they say {:?}",
@@ -126,11 +136,11 @@ impl Sample {
                     if term.sql.contains("right(") && inputs.contains(&i32::MIN.to_string()) {
                         continue;
                     }
-                    // We refuse to measure an infinite time. PostgreSQL has `Infinity` for a field, nonsense for an age, and
-                    // null if the other operand is null.
-                    let is_no_number =
-                        ["NULL", "Infinity", "-Infinity"].contains(&&**theirs) || term.sql.contains("age(");
-                    if is_no_number && ours.as_ref().is_err_and(|it| it.message.contains("an infinite date")) {
+                    let is_odd = |input: &String| input.ends_with("infinity") || input == "NaN";
+                    let may_fail = |error: &Error| {
+                        error.message.contains("an infinite date") || theirs == "NULL" || theirs.ends_with("infinity")
+                    };
+                    if self.has_infinities && inputs.iter().any(is_odd) && ours.as_ref().is_err_and(may_fail) {
                         continue;
                     }
                     return Err(format!("for {inputs:?}, {form} gives {ours:.200?}, and they {theirs:.200}"));

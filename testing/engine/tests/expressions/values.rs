@@ -83,9 +83,9 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
         }
         Type::Numeric(None) => {
             "0|0.00|1|1.0|1.000|-1|2|3|0.5|-2.5|1.05|0.93|10|100.10|9999|10000|0.0001|-0.000012345|1e-20|1e130|-1e-130|\
-             32767.5|123456789.987654321|99999999999999999999999999999999999999.5|-9223372036854775808.4|NaN"
+             32767.5|123456789.987654321|99999999999999999999999999999999999999.5|-9223372036854775808.4"
         }
-        Type::Numeric(_) => "0|1|-1|0.01|0.5|2.345|-2.5|3|10|99.995|9999.99|-9999.99|nan",
+        Type::Numeric(_) => "0|1|-1|0.01|0.5|2.345|-2.5|3|10|99.995|9999.99|-9999.99",
         Type::Text => {
             "|a|A|ab|abc| a b |abcabc|a,b,,c|,|é|Éaé€😀|%|a%|_b%|%c|%a%b_|a\\%|^a.*c$|(|12|-1.50|t|2024-02-29|1 day|\
              hello WORLD 3rd|fifteen bytes..|sixteen bytes...|sixteen bytes..!|YYYY-MM-DD\"T\"HH24:MI:SS.US|\
@@ -93,13 +93,11 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
         }
         Type::Varchar(_) => "|a|ab|abc|ab    |é€😀|7",
         Type::Date => {
-            "1970-01-01|1969-12-31|2000-01-01|2024-02-29|2023-01-31|2021-01-03|0001-01-01|0001-12-31 BC|9999-12-31|\
-             infinity|-infinity"
+            "1970-01-01|1969-12-31|2000-01-01|2024-02-29|2023-01-31|2021-01-03|0001-01-01|0001-12-31 BC|9999-12-31"
         }
         Type::Timestamp | Type::TimestampTz => {
             "epoch|1969-12-31 23:59:59.999999|2000-01-01 00:00|2024-02-29T12:34:56.789Z|2023-01-31 23:00:00-05:30|\
-             2021-01-03 01:02:03.000004+01|2001-03-31 24:00:00|1900-06-15 06:00:00.5|0044-03-15 12:00 BC|12345-06-07 08:09|\
-             infinity|-Infinity"
+             2021-01-03 01:02:03.000004+01|2001-03-31 24:00:00|1900-06-15 06:00:00.5|0044-03-15 12:00 BC|12345-06-07 08:09"
         }
         Type::Interval => {
             "0|1 day|24 hours|1 mon|30 days|-1 day +2 hours|1 year 2 mons -3 days 04:05:06.7|-00:00:00.000001|15 min|\
@@ -110,6 +108,15 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
         }
     };
     list.split('|').collect()
+}
+
+/// The values of `ty` that are infinite times or a numeric `NaN`.
+pub(crate) fn not_finite(ty: Type) -> Vec<&'static str> {
+    match ty {
+        Type::Date | Type::Timestamp | Type::TimestampTz => vec!["infinity", "-Infinity"],
+        Type::Numeric(_) => vec!["NaN"],
+        _ => Vec::new(),
+    }
 }
 
 /// More values of `ty`, which a time zone or a date order can trip over.
