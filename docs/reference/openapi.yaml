@@ -112,6 +112,14 @@ paths:
           in: query
           description: The order in a date such as 03.01.2027. Without it, a date that has several meanings is malformed.
           schema: { enum: [dmy, mdy, ymd] }
+        - name: delimiter
+          in: query
+          description: The character between the fields of CSV, or `tab`. By default it is the comma, semicolon, tab or bar that the header has.
+          schema: { type: string }
+        - name: decimal
+          in: query
+          description: The mark before the fraction of a number in CSV.
+          schema: { enum: [".", ","] }
         - name: epoch_unit
           in: query
           description: What a number in a timestamp column counts since 1970. Without it, such a number is refused.
@@ -134,6 +142,8 @@ paths:
         required: true
         description: Up to 100,000 rows, or a million in a part of an import, and 64 MiB. Columns are matched by name, and one that is left out is null.
         content:
+          application/json:
+            schema: { type: [array, object], description: "One object, or an array of them." }
           application/x-ndjson:
             schema: { type: string, description: Each line is a JSON object. }
           text/csv:

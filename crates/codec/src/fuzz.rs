@@ -7,9 +7,10 @@ use deltaflow_model::{Op, Table};
 use crate::decode::BatchFormat;
 use crate::json::{Bigints, RowWriter};
 
-/// Decodes `body` as NDJSON, and panics if an accepted row is written as invalid JSON.
+/// Decodes `body` as NDJSON and as one JSON document, and panics if an accepted row is written as invalid JSON.
 pub fn ndjson(body: &[u8], table: &Table, op: Op) {
     decode(BatchFormat::Ndjson, body, table, op);
+    decode(BatchFormat::Json, body, table, op);
 }
 
 /// Decodes `body` as CSV, and panics if an accepted row is written as invalid JSON.

@@ -36,6 +36,7 @@ mod roles;
 mod routes;
 mod shadow_views;
 mod skipped_rows;
+mod spreadsheets;
 mod sql;
 mod steady_expiry;
 mod suspension;

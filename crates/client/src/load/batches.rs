@@ -5,7 +5,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::BufRead;
+use std::io::{BufRead, Cursor, Read};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -14,7 +14,8 @@ use arrow_schema::Fields;
 use bytes::Bytes;
 use clap::ValueEnum;
 use csv_core::ReadRecordResult;
-use deltaflow_codec::decode::folded_name;
+use deltaflow_codec::decode::{CsvSeparators, HEADER_BYTES, folded_name};
+use encoding_rs::Encoding;
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
@@ -22,6 +23,7 @@ use super::exact::{ExactReader, has_julian_days};
 use super::inputs::{InputProgress, LoadInput, OpenInput};
 use super::oversized::{ParquetRange, is_overflow};
 use super::rows::RangeIndex;
+use super::texts;
 use crate::arrow_stream;
 use crate::producer::ARROW;
 
@@ -35,10 +37,19 @@ pub(super) const ENOUGH_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub(super) enum FileFormat {
+    #[value(alias = "tsv")]
     Csv,
-    #[value(alias = "jsonl")]
+    #[value(aliases = ["jsonl", "json"])]
     Ndjson,
     Parquet,
+}
+
+/// What the command says about how its files are written.
+#[derive(Clone, Copy)]
+pub(super) struct FileDialect {
+    pub format: Option<FileFormat>,
+    pub encoding: Option<&'static Encoding>,
+    pub separators: CsvSeparators,
 }
 
 pub(super) struct FileBatch {
@@ -52,6 +63,8 @@ pub(super) struct FileBatch {
     /// The index of the frame that a Parquet file was written from, if no column holds it.
     pub index: Option<RangeIndex>,
     pub content_type: &'static str,
+    /// The byte between the fields, if the rows are CSV.
+    pub delimiter: u8,
     pub rows: usize,
     /// The fraction of the file that has been read once this batch is sent, from 0 to 1.
     pub progress: f64,
@@ -59,28 +72,23 @@ pub(super) struct FileBatch {
 
 pub(super) type Batches = Box<dyn Iterator<Item = Result<FileBatch>> + Send>;
 
-/// A CSV or NDJSON file. Its text is sent unchanged, so that only the engine interprets the values.
+/// A CSV or NDJSON file. Its text is sent as it is, in UTF-8, so that only the engine interprets the values.
 struct TextFile {
     file: Box<dyn BufRead + Send>,
     /// The CSV parser that the engine uses, so that both agree on where rows end. It is `None` for NDJSON.
     csv: Option<csv_core::Reader>,
+    delimiter: u8,
     header: Vec<u8>,
     progress: InputProgress,
 }
 
 /// Opens `input` as a sequence of batches. Of a Parquet file only the `wanted` columns are read, if any are given.
 /// Opening and reading both block.
-pub(super) fn read(input: &LoadInput, format: Option<FileFormat>, wanted: &[String]) -> Result<Batches> {
-    let OpenInput { mut bytes, magic, file, progress } = input.open()?;
+pub(super) fn read(input: &LoadInput, dialect: FileDialect, wanted: &[String]) -> Result<Batches> {
+    let OpenInput { mut bytes, magic, file, mut progress } = input.open()?;
     let by_extension = || FileFormat::from_str(&input.extension()?, true).ok();
-    let by_content = || match &magic[..] {
-        b"PAR1" => Some(FileFormat::Parquet),
-        [b'{', ..] => Some(FileFormat::Ndjson),
-        _ => None,
-    };
-    let format = format.or_else(by_extension).or_else(by_content);
-    let format = format.context("no extension says what it is, so give --format")?;
-    if format == FileFormat::Parquet {
+    let format = dialect.format.or_else(by_extension).or((magic == b"PAR1").then_some(FileFormat::Parquet));
+    if format == Some(FileFormat::Parquet) {
         // Parquet's index is at its end, so a stream is first copied to a temporary file.
         let mut seekable = file.as_ref().map_or_else(tempfile::tempfile, File::open)?;
         if file.is_none() {
@@ -88,8 +96,21 @@ pub(super) fn read(input: &LoadInput, format: Option<FileFormat>, wanted: &[Stri
         }
         return parquet(seekable, wanted);
     }
-    let csv = (format == FileFormat::Csv).then(csv_core::Reader::new);
-    let mut text = TextFile { file: bytes, csv, header: Vec::new(), progress };
+
+    // The start of the text shows whether it is JSON, whether that is one array, and what parts the fields of CSV.
+    let mut bytes = texts::in_utf_8(bytes, &magic, dialect.encoding);
+    let mut start = Vec::new();
+    bytes.by_ref().take(HEADER_BYTES as u64).read_to_end(&mut start)?;
+    let first = start.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&start).trim_ascii_start().first().copied();
+    let format = format.or(matches!(first, Some(b'{' | b'[')).then_some(FileFormat::Ndjson));
+    let format = format.context("no extension says what it is, so give --format")?;
+    let delimiter = dialect.separators.delimiter_of(&start);
+    bytes = Box::new(Cursor::new(start).chain(bytes));
+    if format == FileFormat::Ndjson && first == Some(b'[') {
+        OpenInput { bytes, progress, .. } = texts::array_as_lines(bytes).context("it is not one JSON array")?;
+    }
+    let csv = (format == FileFormat::Csv).then(|| csv_core::ReaderBuilder::new().delimiter(delimiter).build());
+    let mut text = TextFile { file: bytes, csv, delimiter, header: Vec::new(), progress };
     if format == FileFormat::Csv {
         let mut header = Vec::new();
         text.read_row(&mut header)?;
@@ -142,6 +163,7 @@ fn parquet(file: File, wanted: &[String]) -> Result<Batches> {
             index: index.clone(),
             oversized,
             content_type: ARROW,
+            delimiter: b',',
             rows,
             columns,
             ends: Vec::new(),
@@ -175,6 +197,7 @@ impl TextFile {
             oversized: None,
             index: None,
             content_type,
+            delimiter: self.delimiter,
             rows,
             progress,
         }))

@@ -20,19 +20,22 @@ mod sender;
 mod suggest;
 mod summary;
 mod tally;
+mod texts;
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anstream::println;
 use anyhow::{Context, Result, anyhow, ensure};
+use deltaflow_codec::decode::CsvSeparators;
 use deltaflow_model::Field;
 use deltaflow_scalar::SessionZone;
+use encoding_rs::Encoding;
 use itertools::Itertools;
 use serde::Deserialize;
 use tokio::task::block_in_place;
 
-use self::batches::FileFormat;
+use self::batches::{FileDialect, FileFormat};
 use self::inputs::LoadInput;
 use self::latest::LatestOldRows;
 use self::layouts::PartitionValues;
@@ -87,6 +90,15 @@ struct FileOptions {
     /// The file's format. By default it is taken from the file's extension.
     #[arg(long)]
     format: Option<FileFormat>,
+    /// The encoding of a text file that has no byte order mark, such as windows-1252. By default it is UTF-8.
+    #[arg(long, value_name = "NAME", value_parser = texts::encoding)]
+    encoding: Option<&'static Encoding>,
+    /// The character between the fields of CSV, or `tab`. By default it is the comma, semicolon, tab or bar that the header has.
+    #[arg(long, value_name = "CHARACTER", value_parser = delimiter)]
+    delimiter: Option<u8>,
+    /// The mark before the fraction of a number in CSV. By default it is a point.
+    #[arg(long, value_name = "MARK", value_parser = [".", ","])]
+    decimal: Option<String>,
     /// The text that stands for a null in CSV when it is not quoted, as an empty field does.
     #[arg(long, value_name = "TEXT")]
     null: Option<String>,
@@ -109,13 +121,33 @@ impl FileOptions {
         let Self { table, null, date_order, epoch_unit, time_zone, .. } = self.clone();
         let ignores_extra_columns = self.ignore_extra_columns;
         let defaults = PartitionValues::new();
-        BatchQuery { table, skips_bad_rows, ignores_extra_columns, null, date_order, epoch_unit, time_zone, defaults }
+        let separators = self.dialect().separators;
+        BatchQuery {
+            table,
+            skips_bad_rows,
+            ignores_extra_columns,
+            null,
+            separators,
+            date_order,
+            epoch_unit,
+            time_zone,
+            defaults,
+        }
+    }
+
+    fn dialect(&self) -> FileDialect {
+        let decimal = self.decimal.as_ref().map(|mark| mark.as_bytes()[0]);
+        FileDialect {
+            format: self.format,
+            encoding: self.encoding,
+            separators: CsvSeparators { delimiter: self.delimiter, decimal },
+        }
     }
 
     /// How to read the files for a table that has these `fields`.
     fn reading(&self, fields: &[Field]) -> FileReading {
         let columns = fields.iter().map(|field| field.name.clone()).collect();
-        FileReading { format: self.format, columns, ignores_extra_columns: self.ignore_extra_columns }
+        FileReading { dialect: self.dialect(), columns, ignores_extra_columns: self.ignore_extra_columns }
     }
 }
 
@@ -148,6 +180,11 @@ struct Loader {
     doubts: Vec<String>,
 }
 
+fn delimiter(text: &str) -> Result<u8, String> {
+    let separators = CsvSeparators::parse(Some(text), None).map_err(|error| error.message)?;
+    Ok(separators.delimiter.expect("one was given"))
+}
+
 fn time_zone(name: &str) -> Result<SessionZone, String> {
     SessionZone::parse_for_file(name).map_err(|error| error.hint.unwrap_or(error.message))
 }
@@ -155,13 +192,15 @@ fn time_zone(name: &str) -> Result<SessionZone, String> {
 /// Loads the files. Fails if rows were refused without `--skip-bad-rows`, if it is not clear which rows of a file are new, or
 /// if nothing was loaded.
 pub async fn run(options: LoadOptions) -> Result<()> {
-    let FileOptions { table, file, format, null, .. } = options.files.clone();
+    let FileOptions { table, file, null, .. } = options.files.clone();
+    let dialect = options.files.dialect();
     let LoadOptions { again, target, .. } = options;
     let inputs = inputs::list(&file).await.with_context(|| format!("cannot read {}", file.display()))?;
     if options.suggest_table {
         let partitions: Vec<_> = inputs.iter().map(LoadInput::partition_values).try_collect()?;
-        let suggest =
-            || suggest::create_table(&table, batches::read(&inputs[0], format, &[])?, &partitions, null.as_deref());
+        let csv =
+            suggest::CsvMarks { null: null.as_deref(), has_decimal_comma: dialect.separators.decimal == Some(b',') };
+        let suggest = || suggest::create_table(&table, batches::read(&inputs[0], dialect, &[])?, &partitions, csv);
         println!("{}", block_in_place(suggest).with_context(|| format!("cannot read {}", inputs[0]))?);
         return Ok(());
     }

@@ -1,7 +1,7 @@
 //! The options that batches are sent with, as paths of the HTTP API.
 
 use anyhow::Result;
-use deltaflow_codec::decode::BatchDialect;
+use deltaflow_codec::decode::{BatchDialect, CsvSeparators};
 use deltaflow_scalar::SessionZone;
 use deltaflow_scalar::text::TimeFormat;
 use itertools::Itertools;
@@ -18,6 +18,7 @@ pub(super) struct BatchQuery {
     pub skips_bad_rows: bool,
     pub ignores_extra_columns: bool,
     pub null: Option<String>,
+    pub separators: CsvSeparators,
     pub date_order: Option<String>,
     pub epoch_unit: Option<String>,
     pub time_zone: Option<SessionZone>,
@@ -37,10 +38,14 @@ impl BatchQuery {
     /// The path and the query that batches are posted to.
     pub(super) fn path(&self) -> String {
         let defaults = serde_json::to_string(&self.defaults).expect("strings have a form in JSON");
+        let [delimiter, decimal] = [self.separators.delimiter, self.separators.decimal]
+            .map(|mark| mark.map(|mark| char::from(mark).to_string()));
         let query = [
             ("on_error", self.skips_bad_rows.then_some("skip")),
             ("extra_columns", self.ignores_extra_columns.then_some("ignore")),
             ("null", self.null.as_deref()),
+            ("delimiter", delimiter.as_deref()),
+            ("decimal", decimal.as_deref()),
             ("date_order", self.date_order.as_deref()),
             ("epoch_unit", self.epoch_unit.as_deref()),
             ("time_zone", self.time_zone.as_ref().map(SessionZone::name)),
@@ -58,6 +63,7 @@ impl BatchQuery {
         }
         BatchDialect {
             null: self.null.clone(),
+            separators: self.separators,
             ignores_extra_columns: self.ignores_extra_columns,
             times: TimeFormat {
                 date_order: choice(self.date_order.as_deref(), TimeFormat::DATE_ORDERS),

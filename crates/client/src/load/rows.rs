@@ -10,7 +10,7 @@ use deltaflow_codec::decode::{MAX_BYTES, folded_name};
 use itertools::{Either, Itertools};
 use serde::Deserialize;
 
-use super::batches::{self, CSV, FileBatch, FileFormat};
+use super::batches::{self, CSV, FileBatch, FileDialect};
 use super::inputs::LoadInput;
 use super::parts;
 use crate::arrow_stream;
@@ -48,7 +48,7 @@ pub(super) struct RangeIndex {
 /// How the files of one command are read.
 #[derive(Clone)]
 pub(super) struct FileReading {
-    pub format: Option<FileFormat>,
+    pub dialect: FileDialect,
     /// The names of the table's columns.
     pub columns: Vec<String>,
     pub ignores_extra_columns: bool,
@@ -75,7 +75,7 @@ impl FileReading {
                 (None, None) => Either::Right([Ok(FileRows::of_text(&batch))].into_iter()),
             })
         };
-        let batches = batches::read(input, self.format, if self.ignores_extra_columns { &self.columns } else { &[] })?;
+        let batches = batches::read(input, self.dialect, if self.ignores_extra_columns { &self.columns } else { &[] })?;
         Ok(batches.map(move |batch| rows_of(batch?)).flatten_ok().map(|rows| rows?))
     }
 
@@ -92,7 +92,7 @@ impl FileBatch {
     }
 
     fn is_empty(&self, line: &[u8]) -> bool {
-        self.content_type == CSV && line.iter().all(|byte| matches!(byte, b',' | b'\r' | b'\n'))
+        self.content_type == CSV && line.iter().all(|byte| [self.delimiter, b'\r', b'\n'].contains(byte))
     }
 }
 

@@ -29,20 +29,26 @@ const WIDENINGS: [[&str; 3]; 2] = [["bigint", "numeric", "double precision"], ["
 #[derive(Default)]
 struct SeenColumns(Vec<(String, Option<String>)>);
 
-/// Returns the statement that creates `table` for the rows of `batches`, and for the `partitions` of all the files. In
-/// CSV, the text `null` stands for a null.
+/// How CSV writes its nulls and its fractions.
+#[derive(Clone, Copy)]
+pub(super) struct CsvMarks<'a> {
+    pub null: Option<&'a str>,
+    pub has_decimal_comma: bool,
+}
+
+/// Returns the statement that creates `table` for the rows of `batches`, and for the `partitions` of all the files.
 pub(super) fn create_table(
     table: &str,
     batches: impl Iterator<Item = Result<FileBatch>>,
     partitions: &[PartitionValues],
-    null: Option<&str>,
+    csv: CsvMarks<'_>,
 ) -> Result<String> {
     let mut columns = SeenColumns::default();
     let mut rows = 0;
     for batch in batches {
         let batch = batch?;
         match batch.content_type {
-            CSV => columns.see_csv(&batch.body, null),
+            CSV => columns.see_csv(&batch.body, batch.delimiter, csv),
             NDJSON => {
                 // A line that is not an object says nothing about the columns, and the load will report it.
                 let lines = batch.body.split(|&byte| byte == b'\n');
@@ -63,7 +69,7 @@ pub(super) fn create_table(
     ensure!(!columns.0.is_empty(), "it has no rows");
     let in_file = Vec::from_iter(columns.0.iter().map(|(name, _)| folded_name(name)));
     for (name, value) in partitions.iter().flatten().filter(|(name, _)| !in_file.contains(&folded_name(name))) {
-        columns.see(name, value.as_deref().filter(|&value| Some(value) != null).map(scalar_type));
+        columns.see(name, value.as_deref().filter(|&value| Some(value) != csv.null).map(scalar_type));
     }
     let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
     let lines = columns.0.iter().map(|(name, ty)| format!("    {} {}", quoted(name), ty.as_deref().unwrap_or(TEXT)));
@@ -83,8 +89,13 @@ impl SeenColumns {
         }
     }
 
-    fn see_csv(&mut self, mut body: &[u8], null: Option<&str>) {
-        let mut parser = csv_core::Reader::new();
+    fn see_csv(&mut self, mut body: &[u8], delimiter: u8, CsvMarks { null, has_decimal_comma }: CsvMarks<'_>) {
+        let type_of = |text: &str| match scalar_type(text) {
+            "numeric" | "double precision" if has_decimal_comma && text.contains('.') => TEXT,
+            TEXT if has_decimal_comma && !text.contains([':', '.']) => scalar_type(&text.replacen(',', ".", 1)),
+            ty => ty,
+        };
+        let mut parser = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
         let mut field = vec![0; body.len() + 1];
         let mut length = 0;
         let mut is_quoted = false;
@@ -106,7 +117,7 @@ impl SeenColumns {
                         self.see(&text, None);
                         header.push(text.into_owned());
                     } else if let Some(name) = header.get(position) {
-                        self.see(name, (!is_null).then(|| scalar_type(&text)));
+                        self.see(name, (!is_null).then(|| type_of(&text)));
                     }
                     position = if record_end { 0 } else { position + 1 };
                     is_header &= !record_end;

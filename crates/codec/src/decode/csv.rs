@@ -3,24 +3,37 @@
 use csv_core::ReadFieldResult;
 use deltaflow_model::{Code, Error, Result};
 
+use super::BatchDialect;
 use super::builder::BatchBuilder;
 
 /// Only this much of a name in the header is read.
 const MAX_NAME_BYTES: usize = 1 << 20;
 
-/// Reads a CSV body into `builder`. The first record names the columns, and `null` is another way to write a null.
-pub(super) fn read(body: &[u8], null: Option<&str>, builder: &mut BatchBuilder<'_>) -> Result<()> {
+/// Reads a CSV body into `builder`. The first record names the columns.
+pub(super) fn read(body: &[u8], dialect: &BatchDialect, builder: &mut BatchBuilder<'_>) -> Result<()> {
+    let BatchDialect { null, separators, .. } = dialect;
+    let delimiter = separators.delimiter_of(body);
     // The reader would pass over a byte order mark by itself, but the first field would then not begin with its quote.
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    let mut fields = CsvFields { reader: csv_core::Reader::new(), input: body, output: vec![0; body.len() + 1] };
+    let reader = csv_core::ReaderBuilder::new().delimiter(delimiter).build();
+    let mut fields = CsvFields { reader, delimiter, input: body, output: vec![0; body.len() + 1] };
     let columns = read_header(&mut fields, builder)?;
+    let is_number =
+        |column: &Option<usize>| column.is_some_and(|column| separators.concern(builder.ty(column), delimiter));
+    let are_numbers = Vec::from_iter(columns.iter().map(is_number));
+    let mut number = String::new();
     let mut position = 0;
     while let Some(field) = fields.next()? {
         if position == 0 {
             builder.open_rows(1)?;
         }
         if let Some(&Some(column)) = columns.get(position) {
-            builder.push_text(column, field.text(null))?;
+            match field.text(null.as_deref()) {
+                Ok(Some(text)) if are_numbers[position] => {
+                    builder.push_text(column, separators.number(text, &mut number).map(Some))?;
+                }
+                text => builder.push_text(column, text)?,
+            }
         }
         position += 1;
         if field.ends_record {
@@ -53,13 +66,14 @@ fn read_header(fields: &mut CsvFields<'_>, builder: &BatchBuilder<'_>) -> Result
 /// Splits a CSV body into fields.
 struct CsvFields<'a> {
     reader: csv_core::Reader,
+    delimiter: u8,
     input: &'a [u8],
     /// Holds the current field without its quotes. It is longer than the input, so that any field fits.
     output: Vec<u8>,
 }
 
 struct CsvField<'a> {
-    /// The field as it was sent, with its quotes and the separators around it.
+    /// The field as it was sent, with its quotes and any line breaks around it.
     raw: &'a [u8],
     content: &'a [u8],
     ends_record: bool,
@@ -83,6 +97,7 @@ impl CsvFields<'_> {
                 ReadFieldResult::End => return Ok(None),
                 ReadFieldResult::Field { record_end } => {
                     let raw = &start[..start.len() - self.input.len()];
+                    let raw = if record_end { raw } else { raw.strip_suffix(&[self.delimiter]).unwrap_or(raw) };
                     let field = CsvField { raw, content: &self.output[..len], ends_record: record_end };
                     if field.swallows_lines() {
                         let message = format!("the quote that opens a field on line {line} is never closed");
@@ -108,7 +123,7 @@ impl<'a> CsvField<'a> {
     /// Whether the field opens a quote, runs on over further lines, and does not end with a closing quote. If a second
     /// quote has other text after it, that quote was meant to open a later field.
     fn swallows_lines(&self) -> bool {
-        let raw = self.raw.strip_suffix(b",").unwrap_or(self.raw).trim_ascii();
+        let raw = self.raw.trim_ascii();
         self.is_quoted()
             && raw.iter().any(|byte| matches!(byte, b'\r' | b'\n'))
             && (self.has_odd_quotes() || !raw.ends_with(b"\""))
@@ -130,8 +145,7 @@ impl<'a> CsvField<'a> {
                 return Err(invalid("a quote is never closed"));
             }
             // Every other piece lies outside the quotes. In `"a""b"` those are empty, and in `"a"b"c"` one is `b`.
-            let raw = self.raw.strip_suffix(b",").unwrap_or(self.raw);
-            let mut outside = raw.split(|&byte| byte == b'"').step_by(2).flatten();
+            let mut outside = self.raw.split(|&byte| byte == b'"').step_by(2).flatten();
             if outside.any(|byte| !matches!(byte, b'\r' | b'\n')) {
                 return Err(invalid("text follows a closing quote; write each quote within a field twice"));
             }

@@ -14,6 +14,7 @@ mod ndjson;
 mod notation;
 mod objects;
 mod quota;
+mod separators;
 mod text_rows;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ pub use self::names::folded_name;
 pub use self::notation::{DeclaredMember, EventEvidence, Notation, NotationAmbiguity, Notations};
 pub use self::objects::Objects;
 pub use self::quota::Quota;
+pub use self::separators::{CsvSeparators, HEADER_BYTES};
 pub use self::text_rows::TextRows;
 
 /// Text of this size usually takes well under a millisecond to decode.
@@ -45,6 +47,8 @@ const MAX_EXTRA_NAMES: usize = 2_000;
 pub enum BatchFormat {
     /// One JSON object on each line.
     Ndjson,
+    /// A JSON array of objects, or objects that follow each other.
+    Json,
     /// Comma-separated values, with a header that names the columns.
     Csv,
     /// An Arrow IPC stream.
@@ -56,6 +60,8 @@ pub enum BatchFormat {
 pub struct BatchDialect {
     /// The text that stands for a null in CSV when it is not quoted, as an empty field does.
     pub null: Option<String>,
+    /// How CSV parts its fields and writes its fractions.
+    pub separators: CsvSeparators,
     /// Whether columns that the table lacks are ignored. Otherwise they are an error.
     pub ignores_extra_columns: bool,
     /// How dates and timestamps are written.
@@ -88,7 +94,8 @@ impl BatchFormat {
         dialect.now.into_iter().for_each(|now| builder.set_now(now));
         match self {
             Self::Ndjson => ndjson::read(&body, &mut builder)?,
-            Self::Csv => csv::read(&body, dialect.null.as_deref(), &mut builder)?,
+            Self::Json => ndjson::read_document(&body, &mut builder)?,
+            Self::Csv => csv::read(&body, dialect, &mut builder)?,
             Self::Arrow => arrow::read(body, &mut builder)?,
         }
         builder.fill_defaults()?;
@@ -103,7 +110,7 @@ impl BatchFormat {
     /// [`Quota::QUICK`] first.
     pub fn quick_bytes(self) -> usize {
         match self {
-            Self::Ndjson | Self::Csv => QUICK_TEXT_BYTES,
+            Self::Ndjson | Self::Json | Self::Csv => QUICK_TEXT_BYTES,
             Self::Arrow => 256 << 10,
         }
     }

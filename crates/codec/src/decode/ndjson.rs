@@ -1,10 +1,10 @@
-//! Reads one JSON object a line. Blank lines are not rows, and a column that an object leaves out gets its default.
+//! Reads one JSON object a line, or a JSON document of objects. Blank lines are not rows, and a column that an object leaves out gets its default.
 
 use std::borrow::Cow;
 use std::fmt;
 
 use deltaflow_model::{Code, Error, Result, Type};
-use serde::de::{Error as _, MapAccess, Visitor};
+use serde::de::{Error as _, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
@@ -17,10 +17,48 @@ pub(super) const MAX_MEMBERS: usize = 10_000;
 /// Reads an NDJSON body into `builder`.
 pub(super) fn read(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    read_rows(lines(body).filter(|line| !line.trim_ascii().is_empty()), builder)
+}
+
+/// Reads a JSON array of objects, or objects that follow each other, into `builder`. Text that is not JSON is a fault of the
+/// whole body, since nothing says where its next row begins.
+pub(super) fn read_document(body: &[u8], builder: &mut BatchBuilder<'_>) -> Result<()> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    // One row too many is enough to have the batch refused.
+    let limit = builder.quota.max_rows + 1;
+    let mut json = serde_json::Deserializer::from_slice(body);
+    let rows = match body.trim_ascii_start() {
+        [b'[', ..] => json.deserialize_seq(FirstElements(limit)).and_then(|rows| json.end().map(|()| rows)),
+        _ => json.into_iter().take(limit).collect(),
+    };
+    let rows = rows.map_err(|fault| Error::new(Code::InvalidText, format!("the body is not JSON: {fault}")))?;
+    read_rows(rows.into_iter().map(|row: &RawValue| row.get().as_bytes()), builder)
+}
+
+/// Collects at most so many elements of a JSON array.
+struct FirstElements(usize);
+
+impl<'de> Visitor<'de> for FirstElements {
+    type Value = Vec<&'de RawValue>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an array")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<Self::Value, A::Error> {
+        let mut first = Vec::new();
+        while let Some(element) = elements.next_element()? {
+            first.extend((first.len() < self.0).then_some::<&RawValue>(element));
+        }
+        Ok(first)
+    }
+}
+
+fn read_rows<'a>(rows: impl Iterator<Item = &'a [u8]>, builder: &mut BatchBuilder<'_>) -> Result<()> {
     let mut object = Object::default();
     let mut order = MemberOrder::default();
     let mut unescaped = String::new();
-    for line in lines(body).filter(|line| !line.trim_ascii().is_empty()) {
+    for line in rows {
         builder.open_rows(1)?;
         if let Err(fault) = object.read(line) {
             builder.reject_row(format_args!("not a JSON object: {fault}"))?;

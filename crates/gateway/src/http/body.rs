@@ -13,6 +13,7 @@ use bytes::Bytes;
 use deltaflow_model::{Code, Error, Result};
 use futures::StreamExt;
 
+use super::gzip::GzipBody;
 use crate::Gateway;
 use crate::access::Principal;
 use crate::arriving_bodies::ArrivingBody;
@@ -34,7 +35,7 @@ pub(super) struct ChargedBody {
 }
 
 /// Reads a body of at most `limit_bytes`. It is charged as its bytes arrive, so that merely announcing a large body takes
-/// none of the budget. It fails if the request is cancelled meanwhile.
+/// none of the budget. One in gzip is decompressed, and is limited and charged by what it gives. It fails if the request is cancelled meanwhile.
 pub(super) async fn read(
     gateway: &Gateway,
     caller: &Principal,
@@ -46,7 +47,15 @@ pub(super) async fn read(
         discard(request).await;
         return Err(too_large(limit_bytes));
     }
+    let mut gzip = match GzipBody::of(request.headers()) {
+        Ok(gzip) => gzip,
+        Err(refusal) => {
+            discard(request).await;
+            return Err(refusal);
+        }
+    };
     let body = ArrivingBody::new(gateway, caller, announced_bytes.min(MAX_BYTES_ON_TRUST));
+    let mut sent_bytes = 0;
     let mut body_bytes = 0;
     let session = request.extensions().get::<Arc<SessionActivity>>().expect("each request has a session").clone();
     let mut stream = request.into_body().into_data_stream();
@@ -61,24 +70,36 @@ pub(super) async fn read(
             }
             frame = next_frame(&mut stream) => frame?,
         };
-        let Some(frame) = frame else {
-            let (body, body_allowance) = body.finish(body_bytes).await?;
-            return Ok(ChargedBody { body: body.into(), allowance, body_allowance });
-        };
-        body_bytes += frame.len();
+        let has_ended = frame.is_none();
+        let mut frame = frame.unwrap_or_default();
+        sent_bytes += frame.len();
         let append = async {
-            if body_bytes > limit_bytes {
-                return Err(too_large(limit_bytes));
+            let mut must_finish = has_ended && gzip.is_some();
+            while !frame.is_empty() || std::mem::take(&mut must_finish) {
+                let plain = match &mut gzip {
+                    Some(gzip) => gzip.step(&mut frame).await?,
+                    None => std::mem::take(&mut frame),
+                };
+                body_bytes += plain.len();
+                if body_bytes.max(sent_bytes) > limit_bytes {
+                    return Err(too_large(limit_bytes));
+                }
+                // What has been moved to disk still counts as input, which bounds the space that it takes there.
+                allowance.grow(plain.len())?;
+                body.append(&plain, body_bytes).await?;
             }
-            // What has been moved to disk still counts as input, which bounds the space that it takes there.
-            allowance.grow(frame.len())?;
-            body.append(&frame, body_bytes).await
+            Ok(())
         };
         if let Err(refusal) = append.await {
             // The room is given back at once, or bodies that arrive together might all be refused.
             drop((allowance, body));
-            drain(stream).await;
+            if !has_ended {
+                drain(stream).await;
+            }
             return Err(refusal);
+        } else if has_ended {
+            let (body, body_allowance) = body.finish(body_bytes).await?;
+            return Ok(ChargedBody { body: body.into(), allowance, body_allowance });
         }
     }
 }

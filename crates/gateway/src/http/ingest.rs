@@ -19,7 +19,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use bytes::Bytes;
 use deltaflow_catalog::{Catalog, Item, Privilege};
-use deltaflow_codec::decode::{BatchDialect, BatchFormat, Decoded, MAX_BYTES};
+use deltaflow_codec::decode::{BatchDialect, BatchFormat, CsvSeparators, Decoded, MAX_BYTES};
 use deltaflow_log::{Batch, BatchFingerprint, LoadNote, Origin, Receipt, Refusal};
 use deltaflow_model::{Code, CommitTime, Error, Op, Result, Table, TableId};
 use deltaflow_scalar::SessionZone;
@@ -61,6 +61,8 @@ pub(super) struct IngestOptions {
     #[serde(default)]
     extra_columns: ExtraColumns,
     null: Option<String>,
+    delimiter: Option<String>,
+    decimal: Option<String>,
     date_order: Option<String>,
     epoch_unit: Option<String>,
     time_zone: Option<String>,
@@ -214,6 +216,8 @@ impl BatchHeaders {
             on_error,
             extra_columns,
             null,
+            delimiter,
+            decimal,
             date_order,
             epoch_unit,
             time_zone,
@@ -223,6 +227,7 @@ impl BatchHeaders {
         }) = options?;
         let dialect = BatchDialect {
             null,
+            separators: CsvSeparators::parse(delimiter.as_deref(), decimal.as_deref())?,
             ignores_extra_columns: extra_columns == ExtraColumns::Ignore,
             times: TimeFormat {
                 date_order: one_of("date_order", date_order, TimeFormat::DATE_ORDERS)?,
@@ -264,15 +269,19 @@ impl BatchHeaders {
         // Receipts keep these hashes for a week, so a later release must compute the same.
         let format = match self.format {
             BatchFormat::Ndjson => b'j',
+            BatchFormat::Json => b'd',
             BatchFormat::Csv => b'c',
             BatchFormat::Arrow => b'a',
         };
         let mut options = vec![format, (self.op == Op::Delete).into(), self.dialect.ignores_extra_columns.into()];
-        let BatchDialect { times, defaults, .. } = &self.dialect;
+        let BatchDialect { times, defaults, separators, .. } = &self.dialect;
         if *times != TimeFormat::default() || !defaults.is_empty() {
             let further = serde_json::to_vec(&(times.date_order, times.epoch_unit, defaults));
             options.extend(further.expect("the options have a form in JSON"));
             options.extend(times.zone.iter().flat_map(|zone| zone.name().bytes()));
+        }
+        if *separators != CsvSeparators::default() {
+            options.extend([b's', separators.delimiter.unwrap_or(b'"'), separators.decimal.unwrap_or(0)]);
         }
         let note = self.note.clone();
         options.extend(note.iter().flat_map(|note| note.text.bytes()));
@@ -562,10 +571,11 @@ fn format(headers: &HeaderMap) -> Result<BatchFormat> {
     let content_type = text(headers, header::CONTENT_TYPE.as_str())?.unwrap_or_default();
     match content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
         "application/x-ndjson" => Ok(BatchFormat::Ndjson),
+        "application/json" => Ok(BatchFormat::Json),
         "text/csv" => Ok(BatchFormat::Csv),
         "application/vnd.apache.arrow.stream" => Ok(BatchFormat::Arrow),
         other => Err(Error::new(Code::BadRequest, format!("rows can't be read from content of type \"{other}\""))
-            .with_hint("Set Content-Type to application/x-ndjson, text/csv or application/vnd.apache.arrow.stream.")),
+            .with_hint("Set Content-Type to application/json, application/x-ndjson, text/csv or application/vnd.apache.arrow.stream.")),
     }
 }
 

@@ -8,6 +8,7 @@ mod equal_rows;
 mod extract;
 mod failure;
 mod guard;
+mod gzip;
 mod ingest;
 mod inspect;
 mod live;
