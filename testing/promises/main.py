@@ -3,7 +3,7 @@ import argparse, glob, json, multiprocessing, os, re, shutil, subprocess, sys, t
 import pyarrow as pa
 import rig
 from rig import say
-import barcodes, clients, facts, faults, imports, journeys, moments, passing_time, state_forms, surroundings, triggers, whole_requests, zones
+import barcodes, clients, dossiers, facts, faults, imports, journeys, matched, moments, passing_time, state_forms, surroundings, triggers, whole_requests, zones
 from record import History, Recorder, call, now
 from schema import *
 
@@ -36,6 +36,8 @@ def arguments():
     option("--light", action="store_true", help="for a busy machine: builds fewer new views at a time, and makes the costly rows cheaper")
     option("--facts", action="store_true", help="adds a table with a version column, and sinks into tables")
     option("--barcodes", action="store_true", help="adds a stream and a table that share a key group; --check needs it too")
+    option("--matched", action="store_true", help="adds joins that store only the rows without a match; --check needs it too")
+    option("--dossiers", action="store_true", help="adds a table that compaction must divide into key ranges; --check needs it too")
     option("--imports", action="store_true", help="adds clients that import rows into three of the tables")
     option("--moments", type=int, default=0, help="turns continuous backup on, and restores so many of its moments after the run")
     option("--tls", action="store_true", help="has a cluster's clients use TLS too, as its nodes always do")
@@ -68,6 +70,7 @@ def read_everything(run):
     whole = {"scans": "SELECT id % 64 AS part, count(*) AS n, sum(id)::bigint AS ids, sum(parcel_id + hub_id * 3 + route_id * 5)::bigint AS rest, sum(delay) AS delay, min(ts) AS oldest FROM scans GROUP BY 1",
              "manifests": "SELECT waybill % 64 AS part, count(*) AS n, sum((waybill % 999 + 1) * (grams % 9999 + customer))::bigint AS rest, sum(length(consignee))::bigint AS letters FROM manifests GROUP BY 1",
              "legs": "SELECT id % 64 AS part, count(*) AS n, sum(id + waybill * 3 + hub_id * 5 + moment * 7)::bigint AS rest FROM legs GROUP BY 1"}
+    whole["dossiers"] = dossiers.WHOLE
     reads = [(name, lambda name=name: client.read_view(name, "last", timeout=30)) for name in VIEWS if name != "v_ratio"]
     reads += [(name, lambda name=name: client.read("last", whole.get(name, f"SELECT * FROM {name}"), timeout=60)) for name in TABLES]
     reads += [(name, lambda name=name: client.read("last-bank", f"SELECT * FROM {name}", timeout=30)) for name in ("accounts", "transfers", "counters")]
@@ -128,7 +131,7 @@ def record(run):
         for _ in range(batches): loader.send(*loader.make(rows))
     journeys.load(run)
     nemesis.log("settings", t0=now(), **{key: getattr(run, key) for key in ("seed", "seconds", "shape", "memory", "faults", "ddl", "rate")})
-    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *(module.group(run) for module, is_on in ((barcodes, run.barcodes), (facts, run.facts), (imports, run.imports)) if is_on)]]
+    processes = [multiprocessing.get_context("fork").Process(target=clients.serve_group, args=[group], daemon=True) for group in [*clients.groups(run), triggers.group(run) + passing_time.group(run) + whole_requests.group(run), journeys.group(run), *(module.group(run) for module, is_on in ((barcodes, run.barcodes), (matched, run.matched), (dossiers, run.dossiers), (facts, run.facts), (imports, run.imports)) if is_on)]]
     for process in processes: process.start()
     dealer = rig.background(nemesis.guarded, nemesis.main)
     time.sleep(run.seconds)
@@ -157,6 +160,8 @@ def main():
     run = arguments()
     faults.chosen(run.faults)
     if run.barcodes: barcodes.extend_schema()
+    if run.matched: matched.extend_schema()
+    if run.dossiers: dossiers.extend_schema()
     temporary = not run.out and not run.check
     run.out = run.check or run.out or tempfile.mkdtemp(prefix="deltaflow-history-")
     if not run.check: record(run)
