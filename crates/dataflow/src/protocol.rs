@@ -292,7 +292,7 @@ pub struct Changes {
 /// The version of the saved state. Raise it whenever a [`WorkerState`] that was saved earlier would be misread, or
 /// a catalog would yield other plans, or shards would send each other different rows. Workers of different versions share
 /// nothing but the log, from which the later ones compute their state again.
-pub const STATE_VERSION: u32 = 20;
+pub const STATE_VERSION: u32 = 21;
 
 /// All the state of one worker. To restore it with a different number of workers, see [`WorkerState::rescale`].
 #[derive(Clone, Default)]

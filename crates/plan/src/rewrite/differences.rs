@@ -36,6 +36,8 @@ fn undo(value: &Expr, is_below: bool, limit: Expr, is_absolute: bool) -> Option<
             undo(span, is_below, whole(micros), is_absolute)
         }
         (Function::Subtract, [end, start]) => {
+            // A bound must not fail, and the term itself still checks the times of each pair that is found.
+            let [end, start] = [end, start].map(|time| time.checked_time().unwrap_or(time));
             let mut bounds = between(end, start, is_below, limit.clone(), is_absolute)?;
             if is_absolute {
                 bounds.extend(between(start, end, is_below, limit, true)?);
