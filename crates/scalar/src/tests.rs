@@ -63,12 +63,16 @@ fn a_failing_constant_is_not_folded() {
 fn everyday_expressions_cannot_fail() {
     let hour = call("extract", [literal("hour", Type::Text), AT]).cast(Type::Int4, Coercion::Explicit).unwrap();
     let price = Expr::Column(0, Type::Numeric(Some((10, 2))));
-    let seconds = call("extract", [literal("epoch", Type::Text), call("-", [AT, AT])]);
+    // A difference of times fails for an infinite one, and for nothing else. The planner takes that check apart.
+    let mut elapsed = call("-", [AT, AT]);
+    assert!(elapsed.can_fail());
+    elapsed.drop_finite_checks(&mut |_| true);
+    let seconds = call("extract", [literal("epoch", Type::Text), elapsed.clone()]);
     for expr in [
         call("+", [call("%", [X, int(40)]), int(1)]),
         call("*", [X.cast(Type::Int8, Coercion::Implicit).unwrap(), int(1000)]),
         call("-", [AT, literal("1 month 2 hours", Type::Interval)]),
-        call("-", [AT, AT]),
+        elapsed,
         call("date_bin", [literal("5 min", Type::Interval), AT, literal("epoch", Type::TimestampTz)]),
         call("/", [call("*", [price.clone(), X]), call("nullif", [price, int(0)])]),
         call("like", [Expr::Column(0, Type::Text), literal("a%", Type::Text)]),

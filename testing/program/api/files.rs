@@ -110,7 +110,7 @@ async fn a_name_fills_the_one_column_that_it_differs_from_by_case_or_underscores
         let reply = engine.csv("t?extra_columns=ignore", &format!("{header}\n1,2")).await;
         assert!(reply.text.contains(words), "{}", reply.text);
     }
-    assert!(engine.csv("t", "id;kg\n1;2").await.text.contains("separated by commas"));
+    engine.csv("t", "ID;Kg\n1;2").await.expect(200);
 }
 
 #[tokio::test]

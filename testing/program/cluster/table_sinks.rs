@@ -103,8 +103,16 @@ async fn a_spool_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
         futures::future::join_all(nodes.map(|node| cluster.start(node))).await;
         run(format!("PURGE FROM orders WHERE parcel = {first}")).await;
     }
-    let comes_out_right = async |sql: &Sql| {
+    let comes_out_right = async |sql: &Sql, is_restored: bool| {
         assert_eq!(sql.rows("TABLE seen").await, json!([]));
+        if is_restored {
+            // A restored log cannot show that nothing came and went between the sink's last commit and the backup.
+            sql.shows("keep", |line| line["missed"].to_string().contains("will stop")).await;
+            sql.run("ALTER SINK keep RESUME").await;
+            sql.fails_with("keep", "on_divergence").await;
+            assert_eq!(sql.rows("TABLE seen").await, json!([]));
+            sql.run("ALTER SINK keep SET (on_divergence = 'continue')").await;
+        }
         sql.run("ALTER SINK keep RESUME").await;
         sql.comes_to("SELECT parcel FROM seen ORDER BY 1", json!([[2], [3], [5], [6]])).await;
         assert_eq!(sql.rows("SHOW ERRORS FROM open").await.to_string().matches("invalid input").count(), 2);
@@ -122,12 +130,8 @@ async fn a_spool_and_a_count_of_skipped_rows_outlast_kills_and_a_restore() {
     let mut backup = deltaflow();
     backup.arg("backup").arg(backups.path()).args(["--http", &cluster.listing().http.join(",")]);
     assert!(backup.output().await.unwrap().status.success());
-    comes_out_right(&sql).await;
+    comes_out_right(&sql, false).await;
     drop(cluster);
     let restored = Cluster::up(&format!("--nodes 12 --restore {}", backups.path().display()), &[]).await;
-    // A restored log cannot show that nothing came and went between the sink's last commit and the backup.
-    let sql = Sql::at(restored.listing().http);
-    sql.fails_with("keep", "on_divergence").await;
-    sql.run("ALTER SINK keep SET (on_divergence = 'continue')").await;
-    comes_out_right(&sql).await;
+    comes_out_right(&Sql::at(restored.listing().http), true).await;
 }

@@ -108,7 +108,7 @@ impl<'a> ColumnMatcher<'a> {
         let name = excerpt(name);
         let names: Vec<&str> = self.table.visible_columns().map(|at| self.table.fields[at].name.as_str()).collect();
         let cause =
-            if name.contains([';', '\t', '|']) { "The fields of CSV must be separated by commas. " } else { "" };
+            if name.contains([';', '\t', '|']) { "The fields of CSV must be separated by its delimiter. " } else { "" };
         Error::new(Code::UndefinedColumn, format!("table \"{}\" has no column \"{name}\"", self.table.name))
             .with_hint(format!("{cause}Its columns are {}.", names.join(", ")))
     }

@@ -191,7 +191,7 @@ fn arrow_values_are_converted_or_refused_but_never_wrapped() {
     assert!(refused(converted(UInt64Array::from(vec![u64::MAX]), Type::Int8)));
     assert!(refused(converted(Float64Array::from(vec![1.5]), Type::Int4)));
     assert!(refused(converted(Float64Array::from(vec![1e39]), Type::Float4)));
-    assert!(refused(converted(TimestampSecondArray::from(vec![i64::MAX]), Type::TimestampTz)));
+    assert!(refused(converted(TimestampSecondArray::from(vec![i64::MAX - 1]), Type::TimestampTz)));
     assert!(refused(converted(Date32Array::from(vec![i32::MIN]), Type::Date)));
     assert!(refused(converted(StringArray::from(vec!["abc"]), Type::Varchar(Some(2)))));
     assert_eq!(converted(BooleanArray::from(vec![true]), Type::Date).unwrap_err().code, Code::TypeMismatch);

@@ -25,6 +25,11 @@ use crate::final_windows::START_AFRESH;
 const MIN_STEP: Duration = Duration::from_millis(250);
 const MAX_STEPS: u32 = 10_000;
 
+/// What a sink lacks if it could not go through the ticks of its absence.
+const GAP: &str = "any rows that a later row or a delete took out of the view before it could go on";
+/// This ends the note of a gap that only the spool has so far.
+pub(super) const UNACCEPTED: &str = ", so it will stop when it is resumed";
+
 /// A span of time in which a view and its tables keep their meaning.
 struct Epoch {
     from: CommitTime,
@@ -72,18 +77,36 @@ impl TableSinkInstance<'_> {
             _ => {}
         }
         if !self.keeps_keys(|_| true) {
-            let rows = "any rows that a later row or a delete took out of the view before it could go on";
-            if !self.sink.may_diverge {
-                let message = format!(
-                    "the sink was away, and can no longer find {rows}. To carry on without them, run \
-                     ALTER SINK {} SET (on_divergence = 'continue')",
-                    postgres::quoted(&self.connector.name)
-                );
-                return Err(Error::new(Code::HistoryGone, message));
+            // A spool goes on following the view, or the gap would grow. It is kept out of the table instead.
+            if self.route.is_paused && !self.sink.may_diverge {
+                self.note_missed(from, &format!("{GAP}{UNACCEPTED}"));
+            } else {
+                self.check_may_diverge()?;
+                self.note_missed(from, GAP);
             }
-            self.note_missed(from, rows);
         }
         if until.since(from) > slack { self.write_expired(from, until).await } else { Ok(()) }
+    }
+
+    /// Fails if the spool has a gap, unless the sink may go on without those rows.
+    pub(super) fn accept_gap_in_spool(&mut self) -> Result<()> {
+        if let Some(gap) = self.missed.as_deref().and_then(|missed| missed.strip_suffix(UNACCEPTED)) {
+            self.check_may_diverge()?;
+            self.missed = Some(gap.into());
+        }
+        Ok(())
+    }
+
+    fn check_may_diverge(&self) -> Result<()> {
+        if self.sink.may_diverge {
+            return Ok(());
+        }
+        let message = format!(
+            "the sink was away, and can no longer find {GAP}. To carry on without them, run \
+             ALTER SINK {} SET (on_divergence = 'continue')",
+            postgres::quoted(&self.connector.name)
+        );
+        Err(Error::new(Code::HistoryGone, message))
     }
 
     /// Whether only expiry can take a key out of the view, as long as only the tables that `may_change` do.

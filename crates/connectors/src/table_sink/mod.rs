@@ -346,8 +346,11 @@ impl TableSinkInstance<'_> {
         Ok(())
     }
 
-    /// Has the next commit record that the table lacks `what`, from after `time`.
+    /// Has the next commit record that the table lacks `what`, from after `time`. A gap that has yet to be accepted stays noted.
     fn note_missed(&mut self, time: CommitTime, what: &str) {
+        if self.missed.as_ref().is_some_and(|last| last.ends_with(missed::UNACCEPTED)) {
+            return;
+        }
         let time = text::to_string(ValueRef::Word(time.as_event_time().0), Type::TimestampTz);
         let missed = format!("after {time}, {what}");
         if self.missed.as_ref().is_none_or(|last| !last.ends_with(what)) {

@@ -19,6 +19,7 @@ impl TableSinkInstance<'_> {
     /// Moves the rows of the `spool` into the table, and drops it. The offset stays as it is, and so does whether it `is_whole`.
     pub(super) async fn drain(&mut self, spool: &Arc<Table>, is_whole: bool) -> Result<()> {
         let ConnectorContext { writer, replicas, .. } = self.context;
+        self.accept_gap_in_spool()?;
         self.reporter.recovering();
         let mut prefixes = vec![String::new()];
         while let Some(prefix) = prefixes.pop() {

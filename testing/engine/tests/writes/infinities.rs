@@ -117,7 +117,7 @@ fn a_difference_fails_for_as_long_as_it_meets_an_infinity() {
          SELECT max(until) - min(since) FROM tariffs
          SELECT id, lag(since) OVER (ORDER BY id) - since FROM tariffs
          SELECT id FROM tariffs WHERE now() - since > interval '1 day'
-         SELECT id, at FROM tariffs, scans WHERE at - since BETWEEN interval '0' AND interval '200 days'
+         SELECT id, at FROM tariffs, scans WHERE at - since > interval '200 days'
          SELECT id, generate_series(0, day - '2020-02-27') FROM tariffs WHERE id <> 6
          SELECT id, until - since FROM tariffs WHERE isfinite(until) AND isfinite(since)
          SELECT id, CASE WHEN day NOT IN ('infinity', '-infinity') THEN extract(year FROM day) END FROM tariffs
