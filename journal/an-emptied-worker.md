@@ -24,14 +24,28 @@ It starts again if that would catch up sooner even at twice the gain that it has
 
 ## A tenth of the CPU to spare
 
-These are the same three tries, on a machine whose load average was 90 to 135. No answer was checked in them. The two chosen changes were not run apart.
+These are the same three tries, on a machine whose load average was 60 to 290. No answer was checked in them. The two chosen changes were not run apart.
 
 | build | redundant after, s | shortcuts |
 | --- | --- | --- |
 | before | over 90, over 90, over 90 | 6 |
 | fetching in rounds, and judged by the slowest view | 43, over 90, 74 | 1 |
+| and judged by most views until they have caught up | 61, 62, 62 | 0 |
 
 With 5 million scans the second build took 25 and 19 s, and 5 s with no limit on its CPU. Most views gained 0.1 to 0.5 s a second, which is often more than the tenth. We take it that a replay spends less on waking threads.
+
+## At 11 GB
+
+The next eighth of the day ran the second of those builds, and its emptied worker caught up in **177 s, at the first attempt**. The worst live row meanwhile took 883 ms.
+
+| step | took, s |
+| --- | --- |
+| fetching 11,311 MB, and then 2,226, 358 and 387 MB | 79, 16, 3 and 3 |
+| loading and planning | 4 |
+| until the slowest view had moved | 59 |
+| until it had caught up | 10 |
+
+Five seconds before the end, most views were 0.1 s behind and the slowest 68 s. That is just the state in which the old policy gave up. The first copy went at 142 MB a second, and the sender's limit of 250 would allow 45 s.
 
 ## Pins
 

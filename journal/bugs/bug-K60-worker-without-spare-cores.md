@@ -12,4 +12,4 @@
 
 **What was weighed.** Slowing input for the slower replica would let an unhealthy node cost more than a dead one. Longer steps are work on speed. Neither was built.
 
-**What has changed since.** Much of it was the shortcut, which kept ending a replica that was gaining. With that mended, a worker with a tenth of its CPU to spare [gains on the log](../an-emptied-worker.md#a-tenth-of-the-cpu-to-spare). One with none still does not.
+**What has changed since.** Much of it was the shortcut, which kept ending a replica that was gaining. With that mended, a worker with a tenth of its CPU to spare [caught up in about a minute](../an-emptied-worker.md#a-tenth-of-the-cpu-to-spare). One with none still does not.
