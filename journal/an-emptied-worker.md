@@ -64,3 +64,5 @@ We killed `serve` with 50 million scans and 4.2 million live parcels, at 100,000
 
 Reading the checkpoint did not show: the four workers were 70 to 90% busy throughout, and 0.2 core-seconds went to `pread`. So opening in parallel or in sequence has nothing left to give on a fast disk.
 What follows the size of the state is the key tables and the counts, which together are about a third. Saving either as it lies in memory would need a new form of image, and neither was built.
+
+The whole long job was later restarted once on a quiet machine of 32 cores. It was fresh after **24.2 s**, with every answer right, so the goal is missed there too.
