@@ -110,6 +110,15 @@ pub(crate) fn of(ty: Type) -> Vec<&'static str> {
     list.split('|').collect()
 }
 
+/// The values of `ty` that are infinite times or a numeric `NaN`.
+pub(crate) fn not_finite(ty: Type) -> Vec<&'static str> {
+    match ty {
+        Type::Date | Type::Timestamp | Type::TimestampTz => vec!["infinity", "-Infinity"],
+        Type::Numeric(_) => vec!["NaN"],
+        _ => Vec::new(),
+    }
+}
+
 /// More values of `ty`, which a time zone or a date order can trip over.
 pub(crate) fn of_zones(ty: Type) -> Vec<&'static str> {
     let list = match ty {
