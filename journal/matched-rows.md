@@ -23,7 +23,7 @@ Neither copy by route serves a view that reads a column of the routes. They were
 | **Store the rows without a match, and sweep only for a key that goes** (chosen) | A new key then costs its own rows, as before. |
 
 A key that goes is the cost. Most such keys have no rows left, so each worker counts the rows of each key, in the table that it probes anyway. Deleting a key that has rows makes the views of that join wait for a sweep.
-If that happens again before there have been as many changes as a sweep reads rows, the operator stores everything, as the join did. So sweeps cost at most about one row for each change.
+If that happens again before there have been as many changes as a sweep reads rows, or if few rows have a match anyway, the operator stores everything, as the join did. So sweeps cost at most about one row for each change.
 
 The rule is not used for a filtered table, whose keys come and go with its other columns, nor for one that is not known to be small, whose keys every worker would have to hold.
 
@@ -46,3 +46,6 @@ By the account above, this change alone saves 1.3 bytes. No run deleted a route,
 With `--no-hints`, 2e640c55 took 31.3 bytes in that run, and 30.4 with them. The 36 that was recorded before is of a history half as long, on twice as many workers.
 Of the difference, 0.75 were two copies of the overnight manifests: a selective filter kept the routes from being joined last, unless they were known to be small. A table of reference data that has not been measured is now joined last there too.
 Such a table still gets an ordinary join, with the two copies by route.
+
+**A second wrong guess.** The planner's model first counted the new join as nearly free. Without hints, one view was then planned again for its sake as soon as the routes had been measured, although its old nodes
+stayed for the 150 views that shared them. That replanning was still under way when the run ended, and so kept the self-join's from beginning. The run took 30.0 bytes a scan. The model now counts the join as the copy and the join that it stands for.

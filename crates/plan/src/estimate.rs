@@ -263,7 +263,10 @@ pub(crate) fn work_by_node(
         let taken: f64 = node.inputs().iter().map(|input| facts[input].estimate.rate).sum();
         let given = own.estimate.rate;
         let units = match (node, node.route()) {
-            (Node::Join { .. } | Node::BandJoin { .. } | Node::Matched { .. }, _) => taken + given,
+            (Node::Join { .. } | Node::BandJoin { .. }, _) => taken + given,
+            // It counts as the copy and the join that it stands for. A view that is planned again for it alone would leave
+            // the nodes that it shares with others, and add work.
+            (Node::Matched { .. }, _) => taken * STORE + taken + given,
             (Node::Sum { .. } | Node::Distinct { .. }, _) => taken * EVALUATE + given * STORE,
             (Node::Temporal { .. } | Node::Clock { .. } | Node::Derive { .. }, _) | (_, Some(Route::Stay)) => {
                 taken * STORE

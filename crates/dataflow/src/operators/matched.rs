@@ -3,7 +3,7 @@
 //! A join stores its input for the sake of changes to the other side. Here only a key that comes or goes matters. A new key
 //! needs the rows that had no match, which are stored. A key that goes needs the rows that had one, which a
 //! [sweep](super::sweep) finds, unless a count shows that there are none. The tick waits for that sweep. So if a second
-//! comes soon after, it stores every row, and there is no further one.
+//! comes soon after, or few rows have a match anyway, it stores every row, and there is no further one.
 //!
 //! Invariant: at the end of each time, the stored rows are those that the [`StoredRows`] say. See `journal/matched-rows.md`.
 
@@ -24,6 +24,8 @@ const PRESENT: u32 = 1;
 const LEAVING: u32 = 2;
 /// A sweep of fewer pieces than this takes a few milliseconds, and so may come at every tick.
 const MIN_COSTLY_PIECES: usize = 4;
+/// With more rows stored than this for each that has a match, as with a watch list, storing the rest is cheaper than sweeps.
+const MAX_STORED_PER_MATCHED: i64 = 8;
 
 /// The operator's second input is the small table's keys. Its third is the clock, by which it sweeps at its first tick.
 pub(super) struct MatchedOperator(Rc<RefCell<MatchedRows>>);
@@ -134,9 +136,11 @@ impl MatchedOperator {
         let is_too_soon = was_storing == StoredRows::Unmatched
             && std::mem::take(&mut this.unswept_changes) < rows
             && rows >= this.min_costly_rows;
-        let stores_all = is_too_soon || this.input.has_left_memory();
-        this.begin_storing(time, if stores_all { StoredRows::All } else { StoredRows::Unmatched });
         let all_keys = Vec::from_iter(0..this.keys.len() as u32);
+        let matched_rows: i64 = all_keys.iter().map(|&id| this.keys.word(id, left.width())).sum();
+        let saves_little = this.are_counted && this.stored.size().rows as i64 / MAX_STORED_PER_MATCHED > matched_rows;
+        let stores_all = is_too_soon || saves_little || this.input.has_left_memory();
+        this.begin_storing(time, if stores_all { StoredRows::All } else { StoredRows::Unmatched });
         this.keys.set(left.width(), &all_keys, &vec![0; all_keys.len()].into());
         this.are_counted = true;
         self.each(this.input.sweep(time), move |this, rows| {

@@ -58,12 +58,13 @@ fn joins_that_store_only_the_rows_without_a_match_stay_right() {
                     let dice = Dice::new(!seed);
                     let mut rig = Rig::layered(&shards, root_shards, Dice::new(seed), START);
                     rig.slices = has_faults.then(|| RandomSlices::new(Dice::new(seed)));
-                    // A large table is swept for the first keys that go. After the second such sweep its rows are stored.
+                    // A join sweeps for the first keys that go, and then stores its rows, unless it has very few.
                     let have_swept = |rig: &mut Rig| {
                         let nodes = rig.stats().into_iter().flat_map(|worker| worker.nodes);
                         let late = nodes.map(|it| (it.node, it.work[Work::LateSweeps])).filter(|it| it.1 > 0);
                         let late = late.into_grouping_map().max();
-                        let is_as_planned = late.values().filter(|&&sweeps| sweeps <= 2).count() >= 12;
+                        let is_as_planned =
+                            late.len() >= 10 && late.values().filter(|&&sweeps| sweeps > 2).count() <= 2;
                         assert!(has_faults || is_as_planned, "ticks waited for these sweeps: {late:?}");
                     };
                     for record in
