@@ -51,10 +51,14 @@ The unit tests in `crates/log/src/compaction/table_files/tests.rs` have steps of
 | between two snapshots after a takeover | 134 MB | under 25 MB |
 | in all, for 3 MB of updates to 64 MB | 168 MB | under 10 MB |
 
+In a further run of the eighth, the first 1.76 billion rows and five minutes of stream divided nothing. The snapshot's lag stayed within 11 s, apart from 48 s once in the opening import.
+The longest step was an import of eight million manifests, at 13.3 s. That run had no takeover. Why the earlier opening went 80 to 125 s without a snapshot was not established. The wait for the head is the only way to it that we found.
+
 ## What the tests found
 
 - With a small step, merging small files of changes wrote files that were still small, so every snapshot merged them all again. The early division had hidden that. The size below which they are merged now follows the step.
 - All ranges gain small files at the same rate, and merged them for the same snapshot. Those merges are now limited too.
+- The new log line showed a step of 18 s that had no changes. It merged the small files that an import of 30 million rows had brought, all at once. The limit now holds within one range too.
 
 ## What it costs, and what is left
 
@@ -62,4 +66,4 @@ The unit tests in `crates/log/src/compaction/table_files/tests.rs` have steps of
 - A `PURGE`, and a snapshot on a full disk, would have read the table once for each step of those changes. Both now divide the table first. A `PURGE` still rewrites a table for one snapshot.
 - A backup reads a versioned table once for each step of its changes, so such a table is still divided early, though at the new pace.
 - Keys that share 32 bytes cannot be divided, and are still rewritten for one snapshot.
-- Snapshots are taken only between ticks, so one import into a table with a key delays them by about a second for each million of its rows.
+- Snapshots are taken only between ticks, so one import into a table with a key delays them by 1 to 2.5 s for each million of its rows.

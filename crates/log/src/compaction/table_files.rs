@@ -15,7 +15,7 @@ mod ranges;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::{Display, Formatter};
 use std::sync::Arc;
 
@@ -139,14 +139,11 @@ impl TableFiles {
             for leaf in self.leaves() {
                 has_divided = has_divided || leaf.divide_some_files(writer).await?;
             }
-            // All ranges gain small files at the same rate, so they would merge them at the same time.
-            let mut merged_bytes = 0;
-            let is_allowed = |leaf: &&mut Self| {
-                let is_allowed = merged_bytes <= writer.burst_bytes + pace.spent_bytes();
-                merged_bytes += leaf.small_files(writer).iter().flatten().map(|file| file.bytes).sum::<usize>();
-                is_allowed
-            };
-            let merges = self.leaves().take_while(is_allowed).map(|leaf| leaf.merge_small_files(writer)).collect();
+            // An import may bring thousands of small files, and all ranges would merge theirs at the same time.
+            let mut allowed_bytes = writer.burst_bytes + pace.spent_bytes();
+            let take = |leaf: &mut Self| leaf.take_small_files(&mut allowed_bytes, writer);
+            let groups = Vec::from_iter(self.leaves().map(take));
+            let merges = self.leaves().zip(groups).map(|(leaf, groups)| leaf.merge(groups, writer)).collect();
             writer.together(merges).await?;
         }
         Ok(pace.spent_bytes())
@@ -323,19 +320,26 @@ impl TableFiles {
         Ok(!undivided.is_empty())
     }
 
-    /// The groups of small files that are to be merged.
-    fn small_files(&self, writer: &TableWriter) -> Vec<Vec<&RowFile>> {
+    /// Takes out the groups of small files that are to be merged, until they have used up the `allowed_bytes`.
+    fn take_small_files(&mut self, allowed_bytes: &mut usize, writer: &TableWriter) -> Vec<Vec<BlobName>> {
         let mut small: BTreeMap<Option<i64>, Vec<&RowFile>> = BTreeMap::new();
         for file in self.files.iter().filter(|file| file.bytes < SMALL_FILE_BYTES) {
             small.entry(writer.periods.of(file.newest)).or_default().push(file);
         }
-        small.values().flat_map(|files| files.chunks_exact(SMALL_FILES_MERGED)).map(<[_]>::to_vec).collect()
+        let mut groups = Vec::new();
+        for group in small.values().flat_map(|files| files.chunks_exact(SMALL_FILES_MERGED)) {
+            if *allowed_bytes > 0 {
+                *allowed_bytes = allowed_bytes.saturating_sub(group.iter().map(|file| file.bytes).sum());
+                groups.push(Vec::from_iter(group.iter().map(|file| file.blob.clone())));
+            }
+        }
+        let taken = BTreeSet::from_iter(groups.iter().flatten());
+        self.files.retain(|file| !taken.contains(&file.blob));
+        groups
     }
 
-    async fn merge_small_files(&mut self, writer: &TableWriter) -> Result<()> {
-        let blobs = |group: Vec<&RowFile>| Vec::from_iter(group.into_iter().map(|file| file.blob.clone()));
-        for group in Vec::from_iter(self.small_files(writer).into_iter().map(blobs)) {
-            self.files.retain(|file| !group.contains(&file.blob));
+    async fn merge(&mut self, groups: Vec<Vec<BlobName>>, writer: &TableWriter) -> Result<()> {
+        for group in groups {
             let mut steps = CompactionSteps::new(&writer.table, writer.step_bytes, group, Vec::new());
             while let Some(rows) = steps.next(&writer.file_store).await? {
                 self.files.extend(writer.write(rows).await?);

@@ -179,6 +179,21 @@ async fn what_is_written_between_two_snapshots_does_not_follow_the_size_of_the_t
 }
 
 #[tokio::test]
+async fn many_small_files_are_merged_over_several_snapshots() {
+    let mut table = CompactedTable::new(parcels(false, false), 16 * MIB, 4 * MIB);
+    for first in (0..16_000).step_by(100) {
+        let rows = table.rows(first..first + 100, 1, NOTE_BYTES);
+        table.expected.apply_to(&table.writer.table, Op::Upsert, &rows);
+        table.files.files.extend(table.writer.write(rows).await.unwrap());
+    }
+    for _ in 0..10 {
+        assert!(table.snapshot(Vec::new()).await <= 8 * MIB);
+    }
+    assert_eq!(table.files.files.len(), 20);
+    table.check().await;
+}
+
+#[tokio::test]
 async fn a_few_updates_do_not_have_a_large_table_divided_although_they_fill_their_room() {
     let mut table = undivided(parcels(false, false), 16_000, NOTE_BYTES, MIB).await;
     let mut written_bytes = 0;
