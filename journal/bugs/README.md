@@ -929,6 +929,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [ci-09](bug-ci-09-etcd-starves-the-stores-tests.md): Tests of the stores took a store for dead while etcd members started beside them
 - [ci-10](bug-ci-10-late-write-restores-a-wiped-blob.md): A late write put back a blob that a test had wiped from every store
 - [ci-11](bug-ci-11-rebuild-waits-for-room-that-dead-checkpoints-hold.md): A rebuild waited for ever for the room that its own dead checkpoints held
+- [ci-12](bug-ci-12-witness-misses-a-trim.md): A witness that had missed a trim did not catch up until the next tick
 - [crux-01](bug-crux-01-repeatable-read-commits-two-answers.md): A repeatable read committed two states of one table
 - [crux-05](bug-crux-05-rollback-is-refused-at-a-roles-limit.md): ROLLBACK TO was refused at a role's memory limit
 - [crux-06](bug-crux-06-savepoints-refuse-what-should-commit.md): Transactions with savepoints were refused needlessly

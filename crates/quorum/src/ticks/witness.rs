@@ -328,7 +328,8 @@ impl Witness {
         Ok(())
     }
 
-    /// Finds out whether the witness at `peer` holds the same history as this one. Returns `None` if it does not answer.
+    /// Finds out whether the witness at `peer` holds the same history as this one, and if so trims as far as it has.
+    /// Returns `None` if it does not answer.
     async fn compare_with(&self, peer: &str) -> Option<PeerHistory> {
         let status = self.witnesses.ask_at(peer, &WitnessRequest::Status).await?;
         if self.is_of_another_log(&status) {
@@ -342,6 +343,10 @@ impl Witness {
             if self.ledger.borrow().contradicts(common, &theirs[..theirs.len().min(1)]) {
                 return Some(PeerHistory::Other);
             }
+        }
+        // Copying reveals a missed trim only with a new tick, and until then no audit could end.
+        if self.is_in_step() {
+            self.amend(|ledger| ledger.trim(status.first)).await;
         }
         Some(PeerHistory::Same { head: status.head, voucher: status.term_voucher })
     }

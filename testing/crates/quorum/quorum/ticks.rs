@@ -466,6 +466,19 @@ async fn a_witness_with_another_history_stops_and_keeps_it() {
 }
 
 #[tokio::test]
+async fn a_witness_that_has_missed_a_trim_catches_up_although_no_tick_follows() {
+    let mut rig = Rig::new().await;
+    rig.append_all(0..10).await;
+    eventually(|| rig.witness(0).catch_up()).await;
+    rig.running[0] = None;
+    eventually(|| rig.ticks.trim(5)).await;
+    rig.start_witness(0);
+    eventually(|| rig.witness(0).catch_up()).await;
+    rig.running[1] = None;
+    rig.assert_holds(5..10).await;
+}
+
+#[tokio::test]
 async fn a_damaged_ledger_is_mended_from_the_other_witnesses() {
     let mut rig = Rig::new().await;
     rig.append_all(0..30).await;
