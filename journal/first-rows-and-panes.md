@@ -19,6 +19,9 @@ We did not replace the window by the top-k, although for `first_value` that woul
 - **Many small partitions.** `lag` over each parcel's scans stores nothing, and a top-k for each parcel below it would. So a limit over several partitions puts its own grouping below the window, and only if no frame looks ahead.
 - **Large limits.** A change to a top-k may read all its rows, where a new last row of a window reads one. So the rules stop at 10,000 rows.
 
+**A bug of ours.** The search for a filter's last rank was first tried on every function of the window, and put integers in the place of a numeric. The planner then panicked on `WHERE lag(price) OVER w < 2.5`.
+The oracle's 80 usual seeds missed that, and seed 112 found it.
+
 ## Panes
 
 A join that reads no bound of the window is made before the rows are copied. Each `count(DISTINCT x)` becomes an aggregate of its own, and those are joined on their keys.

@@ -49,3 +49,4 @@ Such a table still gets an ordinary join, with the two copies by route.
 
 **A second wrong guess.** The planner's model first counted the new join as nearly free. Without hints, one view was then planned again for its sake as soon as the routes had been measured, although its old nodes
 stayed for the 150 views that shared them. That replanning was still under way when the run ended, and so kept the self-join's from beginning. The run took 30.0 bytes a scan. The model now counts the join as the copy and the join that it stands for.
+With that, and with the key group's own savings, the same run took 24.4 bytes a scan without hints.

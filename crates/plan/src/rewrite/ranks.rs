@@ -7,7 +7,7 @@
 
 use std::cmp::Ordering;
 
-use deltaflow_ir::{JoinType, Operator, Relation};
+use deltaflow_ir::{Fold, JoinType, Operator, Relation};
 use deltaflow_model::Type;
 use deltaflow_scalar::{Comparison, Expr, Function};
 
@@ -34,9 +34,10 @@ pub(crate) fn cap_behind_expression(relation: &Relation, first: usize, term: &Ex
                 Operator::Top { window: kept, offset: 0, limit: Some(limit), .. } if kept == window && *limit <= last);
             cap(relation, input.width(), last).filter(|_| !is_capped)?
         }
-        Operator::Frames { input, .. } => {
-            let mut calls = term.columns().into_iter().filter(|at| (input.width()..relation.width()).contains(at));
-            calls.find_map(|column| cap(relation, column, last_rank(term, column)?))?
+        Operator::Frames { input, framing } => {
+            let calls = (input.width()..).zip(&framing.calls);
+            let mut ranks = calls.filter(|(_, call)| matches!(call.fold, Fold::Place | Fold::DensePlace));
+            ranks.find_map(|(column, _)| cap(relation, column, last_rank(term, column)?))?
         }
         Operator::Filter { input, predicate } => cap_behind_expression(input, 0, term)?.filter(predicate.clone()),
         Operator::Project { input, exprs } => {

@@ -14,7 +14,7 @@ use crate::swept::{expected, random_row, view};
 use crate::{hold_engines_to, hush_timely};
 
 /// Each `$` is a table. PostgreSQL is told at each `~` to break ties as the engine does, by all the columns.
-const WINDOWS: [&str; 31] = [
+const WINDOWS: [&str; 32] = [
     "SELECT DISTINCT g, first_value(id) OVER (PARTITION BY g ORDER BY v DESC~) FROM $",
     "SELECT DISTINCT v / 2, first_value(at) OVER (PARTITION BY v / 2 ORDER BY g~) FROM $",
     "SELECT DISTINCT g, first_value(id) OVER w, last_value(at) OVER w FROM $ \
@@ -51,6 +51,7 @@ const WINDOWS: [&str; 31] = [
     "SELECT id, rank() OVER (ORDER BY v NULLS FIRST) FROM $ ORDER BY v, id LIMIT 4",
     "SELECT id, lead(id) OVER (PARTITION BY g ORDER BY at~) FROM $ ORDER BY at, id, 2 LIMIT 2",
     "SELECT DISTINCT ON (g) id, rank() OVER (ORDER BY v) FROM $ ORDER BY g, v, id",
+    "SELECT id FROM (SELECT id, lag(v::numeric) OVER (ORDER BY v~) AS x FROM $) r WHERE x < 2.5",
 ];
 
 /// Each `@` is the hopping windows of a table.
