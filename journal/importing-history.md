@@ -36,3 +36,22 @@ In a profile of the import before the key group, workers took 64%, merges 15%, t
 - Two imports in one tick shared its steps, so the first reached subscribers a millisecond before its stamp. The checker of the promises found that. A tick now takes one import.
 - In `--memory 256MiB`, an import of 30 million rows took the process to 470 MiB, since only the sequencer slowed input. The replica now holds back steps by the same rule. 14 million rows then peaked at 263 MiB, against 265 for `load`.
   30 million into a table with a retention still reached 323 MiB, stayed at 288 with all steps held, and had not ended after four minutes. What keeps that memory is not known. Keeping fewer snapshots for lookups was a guess at it, and made no visible difference.
+
+## What kept that memory
+
+30 million random keys into a table with a primary key, in `--memory 256MiB` with two workers, stood still for 90 s at a time. A sample of the live heap had 125 MB, of which 65 were the indexes of pages, whereas the table reported 24 MB in all.
+The rest belonged to runs that had since been merged, and that the 128 snapshots for lookups still held. Those expire by commit time, which stands still while steps are held back. So holding back freed nothing, and ended only when the throttle gave up.
+
+A worker that has stood within an import for a second now drops the snapshots that no new lookup would read. These are single runs, made at the same time on a busy machine, and "after" has the slower `test` profile.
+
+| | before | after |
+| --- | --- | --- |
+| rows applied 147 s after the commit | 8.4 million | 28 million |
+| peak resident memory, with 60 MiB of the program's file | 338 MiB | 310 MiB |
+
+The process still passes its budget by a fifth, and the import is still held back for most of the time. The compactor's filter of keys takes 32 MiB, and about 90 MB were resident but not live.
+
+## The rate
+
+A profile of the long job's load at 60 million scans was flat. Workers had 71% of the samples and merges 12%. The largest functions were `GroupKeys::search`, with 8%, and `TableStore::read`, with 5%.
+The machine's load was over 100, so waits could not be judged, and nothing was changed. Three million rows a second has not been reached, and live input still waits for a large import.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use deltaflow_ir::{Among, Probe, TableIndex};
 use deltaflow_model::CommitTime;
@@ -47,6 +47,8 @@ struct WorkerSnapshots {
 
 struct RecentSnapshots {
     installed_at: CommitTime,
+    /// When the last snapshot was added.
+    published_at: Instant,
     /// One snapshot for each tick, oldest first.
     snapshots: VecDeque<(CommitTime, IndexSnapshot)>,
 }
@@ -119,7 +121,12 @@ impl TableSnapshots {
     /// Starts `index` afresh on `worker`.
     pub(crate) fn begin(&self, worker: usize, index: TableIndex) {
         self.update(worker, |published| {
-            published.indexes.insert(index, RecentSnapshots { installed_at: published.now, snapshots: VecDeque::new() })
+            let recent = RecentSnapshots {
+                installed_at: published.now,
+                published_at: Instant::now(),
+                snapshots: VecDeque::new(),
+            };
+            published.indexes.insert(index, recent)
         });
     }
 
@@ -131,11 +138,35 @@ impl TableSnapshots {
     /// Adds the snapshot of `index` on `worker` as of the tick at `time`, which is later than any before.
     pub(crate) fn publish(&self, worker: usize, index: &TableIndex, time: CommitTime, snapshot: IndexSnapshot) {
         self.update(worker, |published| {
-            let snapshots = &mut published.indexes.get_mut(index).expect("the index has begun").snapshots;
+            let RecentSnapshots { snapshots, published_at, .. } =
+                published.indexes.get_mut(index).expect("the index has begun");
+            *published_at = Instant::now();
             snapshots.push_back((time, snapshot));
             let expired = snapshots.partition_point(|(taken, _)| time.since(*taken) > KEPT_FOR);
             Vec::from_iter(snapshots.drain(..expired.max(snapshots.len().saturating_sub(MAX_KEPT))))
         });
+    }
+
+    /// Frees the earlier snapshots of each index of `worker` that has stood within an import for [`KEPT_FOR`] by `now`. The replica
+    /// holds an import back for want of memory, and commit time then stands still, so they would not expire.
+    pub(crate) fn release_held_import(&self, worker: usize, now: Instant) {
+        let thread = worker - self.0.own_workers.start;
+        let mut garbage = Vec::new();
+        if let Some(published) = self.0.published.lock().as_mut() {
+            let is_held = |(_, recent): &(&TableIndex, &RecentSnapshots)| {
+                let mut times = recent.snapshots.iter().rev().map(|&(time, _)| time);
+                let is_step = times.next().zip(times.next()).is_some_and(|(last, before)| before.next() == last);
+                is_step && now.saturating_duration_since(recent.published_at) >= KEPT_FOR
+            };
+            for index in Vec::from_iter(published[thread].indexes.iter().filter(is_held).map(|it| it.0.clone())) {
+                // A lookup reads at the time that the slowest worker has reached.
+                let reached = |other: &WorkerSnapshots| Some(other.indexes.get(&index)?.snapshots.back()?.0);
+                let complete = published.iter().map(reached).min().flatten();
+                let snapshots = &mut published[thread].indexes.get_mut(&index).expect("it was just listed").snapshots;
+                let earlier = snapshots.partition_point(|&(time, _)| Some(time) < complete);
+                garbage.extend(snapshots.drain(..earlier));
+            }
+        }
     }
 
     /// Frees the snapshots, and fails every probe that waits for one or comes later.
@@ -167,7 +198,7 @@ impl TableSnapshots {
         let mut recents = Vec::with_capacity(threads.len());
         let mut complete = CommitTime::END;
         for WorkerSnapshots { now, indexes } in threads.iter().map(|&thread| &published[thread]) {
-            let Some(RecentSnapshots { installed_at, snapshots }) = indexes.get(index) else {
+            let Some(RecentSnapshots { installed_at, snapshots, .. }) = indexes.get(index) else {
                 return if *now > earliest { Err(SnapshotMiss::NoIndex) } else { Ok(None) };
             };
             let Some(&(latest, _)) = snapshots.back() else {
@@ -185,5 +216,36 @@ impl TableSnapshots {
         };
         let snapshots = recents.into_iter().map(at_time).collect::<Option<_>>().ok_or(SnapshotMiss::Expired)?;
         Ok(Some((time, snapshots)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use deltaflow_ir::IndexShape;
+    use deltaflow_model::{Layout, TableId};
+
+    use super::*;
+    use crate::{IndexWriter, RowStore};
+
+    #[test]
+    fn an_import_that_is_held_back_keeps_only_the_snapshots_that_a_new_lookup_may_read() {
+        let index = TableIndex { table: TableId(0), shape: IndexShape { key: vec![0], order: Vec::new() } };
+        let rows = IndexWriter::new(&index.shape, &[Layout::Word], &RowStore::unbounded());
+        // The first worker has done 20 ticks that are this far apart, and the second 18. Each then waits for so long.
+        let kept = |gap_ms: u64, wait: Duration| {
+            let shared = TableSnapshots::new(0..2, Among::Workers { workers: 2, shards: 1 });
+            let began = Instant::now();
+            for (worker, ticks) in [20, 18].into_iter().enumerate() {
+                shared.begin(worker, index.clone());
+                (0..ticks).for_each(|tick| shared.publish(worker, &index, CommitTime(tick * gap_ms), rows.snapshot()));
+            }
+            let now = if wait.is_zero() { began } else { Instant::now() + wait };
+            (0..2).for_each(|worker| shared.release_held_import(worker, now));
+            let latest = shared.find_now(&index, &[0, 1], ReadTime::AtLeast(CommitTime(0))).unwrap().unwrap();
+            assert_eq!(latest.0, CommitTime(17 * gap_ms));
+            let published = shared.0.published.lock();
+            Vec::from_iter(published.iter().flatten().map(|worker| worker.indexes[&index].snapshots.len()))
+        };
+        assert_eq!([kept(1, KEPT_FOR), kept(1, Duration::ZERO), kept(10, KEPT_FOR)], [[3, 1], [20, 18], [20, 18]]);
     }
 }

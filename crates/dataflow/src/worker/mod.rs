@@ -134,6 +134,7 @@ impl<'a> Worker<'a> {
         let running = &mut self.running;
         self.context.publish(stats::gather(running, &self.backfills, &self.views, uptime));
         running.nodes.values().for_each(InstalledNode::tidy);
+        self.context.snapshots.release_held_import(running.index, Instant::now());
         self.tables.purges.erasure.advance(running);
         running.scheduler.wake_all();
         failures::report(running, &self.tables, &self.indexes, &self.views, &self.backfills.wanted);
