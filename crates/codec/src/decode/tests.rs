@@ -191,7 +191,7 @@ fn arrow_values_are_converted_or_refused_but_never_wrapped() {
     assert!(refused(converted(UInt64Array::from(vec![u64::MAX]), Type::Int8)));
     assert!(refused(converted(Float64Array::from(vec![1.5]), Type::Int4)));
     assert!(refused(converted(Float64Array::from(vec![1e39]), Type::Float4)));
-    assert!(refused(converted(TimestampSecondArray::from(vec![i64::MAX]), Type::TimestampTz)));
+    assert!(refused(converted(TimestampSecondArray::from(vec![i64::MAX - 1]), Type::TimestampTz)));
     assert!(refused(converted(Date32Array::from(vec![i32::MIN]), Type::Date)));
     assert!(refused(converted(StringArray::from(vec!["abc"]), Type::Varchar(Some(2)))));
     assert_eq!(converted(BooleanArray::from(vec![true]), Type::Date).unwrap_err().code, Code::TypeMismatch);
@@ -206,6 +206,25 @@ fn arrow_values_are_converted_or_refused_but_never_wrapped() {
     assert_eq!(converted(NullArray::new(1), Type::Int8).unwrap(), ["[0,null]"]);
     let dictionary: DictionaryArray<Int8Type> = [Some("a"), None, Some("a")].into_iter().collect();
     assert_eq!(converted(dictionary, Type::Text).unwrap(), [r#"[0,"a"]"#, "[1,null]", r#"[2,"a"]"#]);
+}
+
+#[test]
+fn infinite_times_and_nan_are_read_from_each_format() {
+    let table = table(&[("day", Type::Date), ("at", Type::TimestampTz), ("n", Type::Numeric(Some((4, 1))))]);
+    let json = r#"{"id": 1, "day": "-infinity", "at": "Infinity", "n": "NaN"}"#;
+    for (format, body) in [(BatchFormat::Ndjson, json), (BatchFormat::Csv, "id,day,at,n\n1,-infinity,infinity,nan")] {
+        assert_eq!(
+            read(format, body.as_bytes().to_vec(), &table, Op::Upsert).unwrap(),
+            [r#"[1,"-infinity","infinity","NaN"]"#]
+        );
+    }
+    let both = [r#"[0,"-infinity"]"#, r#"[1,"infinity"]"#];
+    assert_eq!(converted(Date32Array::from(vec![-i32::MAX, i32::MAX]), Type::Date).unwrap(), both);
+    let micros = |values| converted(arrow_array::TimestampMicrosecondArray::from(values), Type::Timestamp);
+    assert_eq!(micros(vec![-i64::MAX, i64::MAX]).unwrap(), both);
+    // NumPy writes a missing time as the least number.
+    assert_ne!(micros(vec![i64::MIN]).unwrap(), both[..1]);
+    assert_eq!(converted(Float32Array::from(vec![f32::NAN]), Type::Numeric(None)).unwrap(), [r#"[0,"NaN"]"#]);
 }
 
 #[test]

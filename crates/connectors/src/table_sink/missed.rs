@@ -2,7 +2,7 @@
 //!
 //! The log's last ticks give exactly those. Its files give only the rows that it has held back from expiry, all at once.
 //!
-//! Invariant: a sink passes no time without the last row that the view had for each key, unless it says that it may have.
+//! Invariant: a sink passes no time without the last row that the view had for each key, unless its user has allowed that.
 //! See `journal/what-a-sink-has-missed.md`.
 
 use std::collections::BTreeSet;
@@ -13,6 +13,7 @@ use deltaflow_catalog::{Catalog, View};
 use deltaflow_cluster::{ChangeSet, ViewRerun};
 use deltaflow_log::LogSpan;
 use deltaflow_model::{Code, CommitTime, Error, Result, Table};
+use deltaflow_scalar::postgres;
 use parking_lot::Mutex;
 
 use super::rows::SinkRows;
@@ -23,6 +24,11 @@ use crate::final_windows::START_AFRESH;
 /// A view that goes by `now()` is taken through a time without ticks in steps of this length, or in [`MAX_STEPS`].
 const MIN_STEP: Duration = Duration::from_millis(250);
 const MAX_STEPS: u32 = 10_000;
+
+/// What a sink lacks if it could not go through the ticks of its absence.
+const GAP: &str = "any rows that a later row or a delete took out of the view before it could go on";
+/// This ends the note of a gap that only the spool has so far.
+pub(super) const UNACCEPTED: &str = ", so it will stop when it is resumed";
 
 /// A span of time in which a view and its tables keep their meaning.
 struct Epoch {
@@ -71,9 +77,36 @@ impl TableSinkInstance<'_> {
             _ => {}
         }
         if !self.keeps_keys(|_| true) {
-            self.note_missed(from, "any rows that a later row or a delete took out of the view before it could go on");
+            // A spool goes on following the view, or the gap would grow. It is kept out of the table instead.
+            if self.route.is_paused && !self.sink.may_diverge {
+                self.note_missed(from, &format!("{GAP}{UNACCEPTED}"));
+            } else {
+                self.check_may_diverge()?;
+                self.note_missed(from, GAP);
+            }
         }
         if until.since(from) > slack { self.write_expired(from, until).await } else { Ok(()) }
+    }
+
+    /// Fails if the spool has a gap, unless the sink may go on without those rows.
+    pub(super) fn accept_gap_in_spool(&mut self) -> Result<()> {
+        if let Some(gap) = self.missed.as_deref().and_then(|missed| missed.strip_suffix(UNACCEPTED)) {
+            self.check_may_diverge()?;
+            self.missed = Some(gap.into());
+        }
+        Ok(())
+    }
+
+    fn check_may_diverge(&self) -> Result<()> {
+        if self.sink.may_diverge {
+            return Ok(());
+        }
+        let message = format!(
+            "the sink was away, and can no longer find {GAP}. To carry on without them, run \
+             ALTER SINK {} SET (on_divergence = 'continue')",
+            postgres::quoted(&self.connector.name)
+        );
+        Err(Error::new(Code::HistoryGone, message))
     }
 
     /// Whether only expiry can take a key out of the view, as long as only the tables that `may_change` do.
