@@ -52,9 +52,11 @@ pub(crate) struct TickPace {
     /// Counts the tables and the views that input waits for.
     pub(super) most_views: TickCosts,
     pub(super) all_views: TickCosts,
+    /// How long this sequencer's ticks took from their proposal until it read them back.
+    commits: TickCosts,
 }
 
-/// How long the latest ticks took to be applied, by one measure of the replicas' progress.
+/// How long the latest ticks took to be committed, or to be applied by one measure of the replicas' progress.
 #[derive(Default)]
 pub(super) struct TickCosts {
     /// The first tick that has not been timed.
@@ -93,7 +95,13 @@ impl TickPolicy {
 
 impl TickPace {
     pub(super) fn new(policy: TickPolicy) -> Self {
-        Self { policy, shortest: SHORTEST_TICK, most_views: TickCosts::default(), all_views: TickCosts::default() }
+        let [most_views, all_views, commits] = Default::default();
+        Self { policy, shortest: SHORTEST_TICK, most_views, all_views, commits }
+    }
+
+    /// Records that the tick at `index` was read back from the log this long after it was proposed.
+    pub(crate) fn note_committed(&mut self, index: TickIndex, after: Duration) {
+        self.commits.note_applied(index + 1, std::iter::once((index, after)));
     }
 
     pub(crate) fn policy(&self) -> TickPolicy {
@@ -118,13 +126,16 @@ impl TickPace {
         interval.min(self.longest_within(freshness))
     }
 
-    /// The longest interval that keeps `freshness`. A quarter of that is left for the ways in and out and for slack, and a
-    /// row may wait for a tick and a quarter, since its writer lingers.
+    /// The longest interval that keeps `freshness`. A row may wait for a tick and a quarter, since its writer lingers.
+    ///
+    /// A quarter of the freshness is left for the ways in and out and for slack, or more if the log is slow. A row is synced
+    /// twice, in its segment and in its tick. The first is taken to last as long as the second, which the sequencer can time.
     ///
     /// If the replicas are too slow for that, shorter ticks would only add to their work and queue behind each other.
     fn longest_within(&self, freshness: Duration) -> Duration {
         let TickCosts { median, high, .. } = self.most_views;
-        let fresh = (freshness * 3 / 4).saturating_sub(high) * 4 / 5;
+        let in_and_out = (freshness / 4).max(2 * self.commits.high + freshness / 10);
+        let fresh = freshness.saturating_sub(in_and_out + high) * 4 / 5;
         fresh.max(median * 3 / 2).max(TICK.min(freshness / 4)).min(self.policy.idle())
     }
 }

@@ -316,6 +316,9 @@ impl Proposer {
         self.candidate.observe(lease, entry.compaction_lease, is_published);
         self.ledger.apply(entry, headers);
         self.admission.record(entry, headers, now);
+        if self.proposed && entry.author == self.id {
+            self.admission.pace.note_committed(entry.index, now - self.quiet_since);
+        }
         let admitted = &self.ledger.dedup.admitted;
         self.waiting.retain(|notice| entry.time < notice.header.admit_by() && !admitted.contains_key(&notice.segment));
         let waiting = self.waiting.iter().map(|notice| &*notice.header);

@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 
 use self::overload::CostlyViews;
 use super::*;
+use crate::entry::TickEntry;
 use crate::flow_control::batcher::{Batcher, Effect, Event, Outcome};
 use crate::flow_control::{OtherShards, OverloadWatch, STRAGGLING_AFTER, ViewBackpressure, ViewReading};
 use crate::ledger::Ledger;
@@ -20,7 +21,7 @@ use crate::progress::Report;
 use crate::request::{Request, SegmentDraft};
 use crate::segment::{BatchHeader, Header, Notice, Segment, SegmentPayload};
 use crate::sequencer::proposer::Proposer;
-use crate::{LONGEST_TICK, TICK, TickPolicy};
+use crate::{LONGEST_TICK, TICK, TickPolicy, USUAL_FRESHNESS};
 
 const VIEWS: u64 = 10;
 /// How many rows the replica applies in a second.
@@ -51,6 +52,8 @@ struct FlowScenario {
     is_unwatched: bool,
     /// How many rows the replica applies in a second, if not [`REPLICA_SPEED`].
     replica_speed: Option<usize>,
+    /// How long a tick takes to be committed. A segment takes this much longer to be written, too.
+    log_delay: Duration,
 }
 
 /// What the clients and the readers of views saw in one run.
@@ -124,6 +127,8 @@ struct FlowSimulation {
     writes: VecDeque<(SegmentDraft, Duration)>,
 
     proposer: Proposer,
+    /// The tick that has been proposed, and when it will have been committed.
+    appending: Option<(Instant, TickEntry)>,
     head: Position,
 
     /// The ticks that the replica has not read yet: the position after each, and its number of rows.
@@ -170,6 +175,7 @@ impl FlowSimulation {
             writes: VecDeque::new(),
             // The sequencer has stood by for long enough to take the lead at once.
             proposer: Proposer::new(1, 0, scenario.policy, ledger, started - 2 * LONGEST_TICK),
+            appending: None,
             head,
             unread: VecDeque::new(),
             dataflow: ModelDataflow::new(scenario.replica_speed.unwrap_or(REPLICA_SPEED)),
@@ -252,7 +258,9 @@ impl FlowSimulation {
     fn tell_batcher(&mut self, event: Event) {
         for effect in self.batcher.step(event, self.now()) {
             match effect {
-                Effect::Write(draft) => self.writes.push_back((draft, self.elapsed + SEGMENT_WRITE_TIME)),
+                Effect::Write(draft) => {
+                    self.writes.push_back((draft, self.elapsed + SEGMENT_WRITE_TIME + self.scenario.log_delay))
+                }
                 Effect::Announce(notice) => self.proposer.receive(Message::Written(notice), self.now()),
                 Effect::Answer(caller, outcome) => drop(caller.send(outcome)),
             }
@@ -261,10 +269,11 @@ impl FlowSimulation {
 
     fn step_sequencer(&mut self) {
         let now = self.now();
-        if now < self.proposer.due(now) {
-            return;
+        if self.appending.is_none() && now >= self.proposer.due(now) {
+            let entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
+            self.appending = Some((now + self.scenario.log_delay, entry));
         }
-        let mut entry = self.proposer.propose(Some(START.saturating_add(self.elapsed)), now).unwrap();
+        let Some((_, mut entry)) = self.appending.take_if(|(committed_at, _)| *committed_at <= now) else { return };
         // Compaction keeps up.
         entry.compaction.running = Some(self.elapsed);
         let headers: Vec<_> = entry.segments().map(|segment| self.proposer.header(segment).unwrap().clone()).collect();
@@ -343,6 +352,17 @@ fn ticks_lengthen_with_the_load_as_far_as_the_freshness_allows() {
     };
     let intervals = [mean_interval_ms(250, 80_000), mean_interval_ms(250, 200_000), mean_interval_ms(125, 200_000)];
     assert!(matches!(intervals, [10..=25, 85..=95, 45..=60]), "{intervals:?}");
+}
+
+#[test]
+fn ticks_leave_room_within_the_freshness_for_a_slow_log() {
+    let log_delay = Duration::from_millis(55);
+    let measured = FlowSimulation::run(FlowScenario { log_delay, ..live(20, 200_000) });
+    let interval = Duration::from_secs(20) / measured.ticks as u32;
+    // A row lingers, is written, waits for its tick, and is committed and applied.
+    let applying = TICK_COST + interval * 200_000 / REPLICA_SPEED as u32;
+    let slowest_row = interval / 4 + SEGMENT_WRITE_TIME + log_delay + interval + log_delay + applying;
+    assert!(measured.rows_refused == 0 && slowest_row <= USUAL_FRESHNESS, "{slowest_row:?}, {measured:?}");
 }
 
 #[test]
