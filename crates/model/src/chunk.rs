@@ -8,7 +8,12 @@ use foldhash::quality::RandomState;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::work::{self, Work};
-use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef, diffs};
+use crate::{Column, ColumnBuilder, Layout, Packed, RowOrder, SortKey, Value, ValueRef, diffs, prefetch};
+
+/// From this many parts on, a concatenation prefetches them. They have then come from other threads or earlier ticks.
+const MIN_PREFETCHED_PARTS: usize = 3;
+/// The beginnings of this many parts' columns still fit in the CPU's second-level cache.
+const MAX_PREFETCHED_PARTS: usize = 64;
 
 /// How many copies of a row are added, or if negative, removed. Add and multiply them through [`diffs`].
 pub type Diff = i64;
@@ -54,6 +59,9 @@ impl Chunk {
             return first.clone();
         }
         work::count(Work::RowsCopied, len);
+        if parts.clone().nth(MIN_PREFETCHED_PARTS - 1).is_some() {
+            prefetch_parts(parts.clone().take(MAX_PREFETCHED_PARTS));
+        }
         let join = |pick: &dyn Fn(&Self) -> &Column| {
             if len == first_rows.len() {
                 return pick(first).slice(first_rows.clone());
@@ -235,6 +243,14 @@ impl Chunk {
     pub fn heap_bytes(&self) -> usize {
         self.columns.iter().chain([&self.diffs]).map(Column::heap_bytes).sum()
     }
+}
+
+/// Prefetches the first rows of each of `parts`. Three links lead to a value, and each is followed in all the parts together.
+fn prefetch_parts<'a>(parts: impl Iterator<Item = (&'a Chunk, Range<usize>)> + Clone) {
+    let columns = |part: &'a Chunk| part.columns.iter().chain([&part.diffs]);
+    parts.clone().for_each(|(part, _)| prefetch(&part.columns[..]));
+    parts.clone().for_each(|(part, _)| columns(part).for_each(Column::prefetch_body));
+    parts.for_each(|(part, rows)| columns(part).for_each(|column| column.prefetch_rows(&rows)));
 }
 
 /// The positions of the `outcomes` that are true.

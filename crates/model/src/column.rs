@@ -5,7 +5,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{Layout, Strings, ValueRef};
+use crate::{Layout, Strings, ValueRef, prefetch, prefetch_start};
 
 /// An immutable column of values. Cloning one is cheap.
 #[derive(Clone, Debug)]
@@ -241,6 +241,24 @@ impl Column {
                 ValueSlice::Words(words) => size_of_val(words),
                 ValueSlice::Strings(strings) => strings.heap_bytes(),
             }
+    }
+
+    /// Prefetches what must be read to find the column's values.
+    #[inline]
+    pub(crate) fn prefetch_body(&self) {
+        if let ColumnBody::Built(built) = &self.0 {
+            prefetch(&**built);
+        }
+    }
+
+    /// Prefetches the first of some `rows`.
+    #[inline]
+    pub(crate) fn prefetch_rows(&self, rows: &Range<usize>) {
+        self.nulls().inspect(|nulls| prefetch_start(&nulls[rows.clone()]));
+        match self.values() {
+            ValueSlice::Words(words) => prefetch_start(&words[rows.clone()]),
+            ValueSlice::Strings(strings) => strings.prefetch_views(rows.clone()),
+        }
     }
 
     pub(crate) fn make_mut(&mut self) -> &mut ColumnBuilder {

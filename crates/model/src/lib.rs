@@ -43,7 +43,7 @@ pub use error::{Code, Error, Result};
 pub use locale::{DateOrder, Locale};
 pub use order::{RowOrder, SortKey};
 pub use packed::{Packed, PackedWords, Unpacker, bounds};
-pub use prefetch::{prefetch, prefetch_at};
+pub use prefetch::{prefetch, prefetch_at, prefetch_start};
 pub use prefixes::sort_prefixes;
 pub use records::KeyedRecords;
 pub use resources::{DiskSpace, NodeLiveness, NodeUsage, ProcessResources};

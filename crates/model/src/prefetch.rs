@@ -13,6 +13,12 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_at(std::ptr::from_ref(value).addr(), size_of_val(value));
 }
 
+/// Prefetches the first few lines of `values`. The processor fetches the rest by itself, once they are being read in order.
+#[inline(always)]
+pub fn prefetch_start<T>(values: &[T]) {
+    prefetch_at(values.as_ptr().addr(), size_of_val(values).min(4 * LINE_BYTES));
+}
+
 /// Prefetches `bytes` from an `address` on. The memory need not be valid, since nothing is read from it.
 #[inline(always)]
 pub fn prefetch_at(address: usize, bytes: usize) {

@@ -72,6 +72,15 @@ impl Strings {
         crate::prefetch(&self.views[index][0]);
     }
 
+    /// Prefetches the first views of those at `indices`, and the way to the long strings.
+    #[inline]
+    pub(crate) fn prefetch_views(&self, indices: Range<usize>) {
+        crate::prefetch_start(&self.views[indices]);
+        if let Heap::Shared(heap) = &self.heap {
+            crate::prefetch(&**heap);
+        }
+    }
+
     /// Borrows each string in turn.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         (0..self.len()).map(|index| self.get(index))

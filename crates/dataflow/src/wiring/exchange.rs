@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use deltaflow_ir::{Among, AssignedWorker, Route};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::{Credit, Outlet};
@@ -74,6 +74,8 @@ pub(super) struct WorkerOutbox {
 pub(super) struct SharedRows {
     sent: Arc<Chunk>,
     rows: Range<usize>,
+    /// The memory that all the rows which were sent take. To find it again would be to wait for another core's cache.
+    sent_bytes: usize,
 }
 
 impl PhysicalOperator for Sender {
@@ -105,9 +107,9 @@ impl Sender {
     fn send(&self, time: CommitTime, rows: Chunk) {
         let outbox = &mut *self.outbox.borrow_mut();
         let (sent, shares) = self.route.partition(&(self.prepare)(rows), self.among);
-        let sent = Arc::new(sent);
+        let all = SharedRows::from(sent);
         for (worker, rows) in shares {
-            let rows = SharedRows { sent: Arc::clone(&sent), rows };
+            let rows = SharedRows { rows, ..all.clone() };
             outbox.credits[worker].spend(rows.bytes());
             outbox.rows[worker].push((self.id, time, rows));
         }
@@ -131,8 +133,8 @@ impl Receiver {
     pub(super) fn take(&mut self, time: CommitTime, rows: SharedRows) {
         self.held_rows += rows.rows.len();
         // Each worker's part keeps the whole chunk in memory.
-        self.held_bytes += rows.sent.heap_bytes();
-        self.held_by_all.update(|bytes| bytes + rows.sent.heap_bytes());
+        self.held_bytes += rows.sent_bytes;
+        self.held_by_all.update(|bytes| bytes + rows.sent_bytes);
         self.held.push((time, rows));
         let is_crowded = self.held_by_all.get() >= self.pool.limit_bytes() / 2;
         if self.held_rows >= PIECE_WEIGHT || self.held_bytes >= self.pool.queue_bytes() || is_crowded {
@@ -153,6 +155,7 @@ impl Receiver {
     }
 
     fn pass_on(&mut self) {
+        self.held.iter().for_each(|(_, part)| prefetch(&*part.sent));
         self.held.sort_by_key(|&(time, _)| time);
         for at_one_time in self.held.chunk_by(|(this, _), (that, _)| this == that) {
             let parts = at_one_time.iter().map(|(_, part)| (&*part.sent, part.rows.clone()));
@@ -199,13 +202,13 @@ impl WorkerOutbox {
 
 impl SharedRows {
     fn bytes(&self) -> usize {
-        self.sent.heap_bytes() * self.rows.len() / self.sent.len().max(1)
+        self.sent_bytes * self.rows.len() / self.sent.len().max(1)
     }
 }
 
 impl From<Chunk> for SharedRows {
     fn from(rows: Chunk) -> Self {
-        Self { rows: 0..rows.len(), sent: Arc::new(rows) }
+        Self { rows: 0..rows.len(), sent_bytes: rows.heap_bytes(), sent: Arc::new(rows) }
     }
 }
 
