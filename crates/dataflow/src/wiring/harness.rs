@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use deltaflow_model::containment::{self, contain};
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, prefetch, prefetch_at, prefetch_start};
 use deltaflow_state::Arrangement;
 
 use super::outlet::ReaderDemand;
@@ -166,6 +166,18 @@ impl Harness {
             last_step: CommitTime::default(),
             ..Self::new(operator, inlets, CommitTime::END, meter)
         }
+    }
+
+    /// Prefetches what a turn begins by reading. A worker has thousands of operators, so little of it is in the cache.
+    pub(super) fn prefetch(&self) {
+        prefetch_start(&self.inlets);
+        prefetch(&*self.outlet);
+        prefetch(&*self.meter);
+        prefetch(&*self.operator);
+        prefetch_start(&self.state);
+        prefetch_at(self.emitting.as_ptr().addr(), self.emitting.capacity().min(1) * size_of::<OpenStep>());
+        self.inlets.iter().take(2).for_each(|inlet| prefetch(&*inlet.subscription));
+        self.outlet.prefetch_readers();
     }
 
     /// Passes the frontier on and returns true, if that is all that a turn would do.

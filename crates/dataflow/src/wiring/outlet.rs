@@ -8,10 +8,10 @@ use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 
-use deltaflow_model::{Chunk, CommitTime};
+use deltaflow_model::{Chunk, CommitTime, prefetch_start};
 
 use super::harness::TimeSlice;
-use super::run_queue::StreamFrontier;
+use super::run_queue::{StreamFrontier, prefetch_rc};
 use super::scheduler::ScheduledTask;
 use crate::buffer::Buffer;
 
@@ -100,6 +100,11 @@ impl Outlet {
         latest.unwrap_or(CommitTime::END)
     }
 
+    /// Prefetches the list of readers.
+    pub(super) fn prefetch_readers(&self) {
+        self.subscriptions.try_borrow().inspect(|all| prefetch_start(all)).ok();
+    }
+
     /// Whether any reader takes the changes at `time`.
     pub(super) fn is_read_at(&self, time: CommitTime) -> bool {
         self.subscriptions.borrow().iter().filter_map(Weak::upgrade).any(|subscription| subscription.from <= time)
@@ -124,7 +129,17 @@ impl Outlet {
 
     /// Visits the subscriptions, and forgets those that have been dropped.
     fn for_each_subscription(&self, mut visit: impl FnMut(&Subscription)) {
-        self.subscriptions.borrow_mut().retain(|subscription| subscription.upgrade().inspect(|it| visit(it)).is_some());
+        let subscriptions = &mut *self.subscriptions.borrow_mut();
+        // Each reader is fetched into the cache while the one before it is being visited.
+        subscriptions.iter().take(2).for_each(prefetch_rc);
+        let prefetch_reader = |at: usize| Some(prefetch_rc(subscriptions.get(at)?.upgrade()?.reader.get()?));
+        prefetch_reader(0);
+        for (at, subscription) in subscriptions.iter().enumerate() {
+            subscriptions.get(at + 2).inspect(|later| prefetch_rc(later));
+            prefetch_reader(at + 1);
+            subscription.upgrade().inspect(|it| visit(it));
+        }
+        subscriptions.retain(|subscription| subscription.strong_count() > 0);
     }
 }
 

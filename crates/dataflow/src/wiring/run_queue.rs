@@ -9,7 +9,7 @@
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use deltaflow_model::CommitTime;
+use deltaflow_model::{CommitTime, prefetch_at};
 use smallvec::SmallVec;
 
 use super::PostedFrontier;
@@ -18,7 +18,7 @@ use super::scheduler::ScheduledTask;
 thread_local! {
     /// A thread runs one worker.
     static RUN_QUEUE: RefCell<RunQueue> = const {
-        RefCell::new(RunQueue { streams: Vec::new(), due: Vec::new(), first_word: 0, survivors: 0 })
+        RefCell::new(RunQueue { streams: Vec::new(), frontiers: Vec::new(), due: Vec::new(), first_word: 0, survivors: 0, numbering: 0 })
     };
 }
 
@@ -27,22 +27,27 @@ thread_local! {
 pub(super) struct StreamFrontier {
     /// The stream's position, which changes when streams that are gone are forgotten.
     position: Rc<Cell<u32>>,
+    /// A [numbering](RunQueue::numbering) and the position under it, which spares a miss in the cache.
+    known: Cell<(u32, u32)>,
 }
 
 struct RunQueue {
     /// The streams in the order in which they were made, which as a rule puts a task after its inputs.
     streams: Vec<RunQueueEntry>,
+    /// The frontier of each stream. These are read in any order, and fit in the cache only if they lie together.
+    frontiers: Vec<CommitTime>,
     /// One bit for each stream, which is set if its task has been woken or one of its inputs has advanced.
     due: Vec<u64>,
     /// No earlier word of `due` has a bit set.
     first_word: usize,
     /// How many streams were left when those that are gone were last forgotten.
     survivors: usize,
+    /// How many times that has been done.
+    numbering: u32,
 }
 
 #[derive(Default)]
 struct RunQueueEntry {
-    frontier: CommitTime,
     is_resting: bool,
     /// The positions of the streams that this one's task reads, and of those whose tasks read this one.
     inputs: SmallVec<[u32; 4]>,
@@ -60,9 +65,10 @@ pub(super) fn next_task() -> Option<Rc<ScheduledTask>> {
             let position = queue.take_first_due()?;
             let entry = &queue.streams[position];
             if entry.is_resting {
-                let least = entry.inputs.iter().map(|&input| queue.streams[input as usize].frontier).min();
+                let least = entry.inputs.iter().map(|&input| queue.frontiers[input as usize]).min();
                 queue.advance(position, least.expect("an operator has an input"));
             } else if let Some(task) = entry.task.upgrade() {
+                queue.prefetch_next_task();
                 return Some(task);
             }
         }
@@ -79,6 +85,13 @@ pub(super) fn wake_all() {
     RUN_QUEUE.with_borrow_mut(|queue| (0..queue.streams.len()).for_each(|position| queue.wake(position)));
 }
 
+/// Prefetches what `weak` points to, with the two counts that precede it.
+#[inline]
+pub(super) fn prefetch_rc<T>(weak: &Weak<T>) {
+    const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+    prefetch_at(weak.as_ptr().addr().wrapping_sub(COUNTS_BYTES), COUNTS_BYTES + size_of::<T>());
+}
+
 impl Default for StreamFrontier {
     fn default() -> Self {
         RUN_QUEUE.with_borrow_mut(|queue| {
@@ -87,15 +100,16 @@ impl Default for StreamFrontier {
             }
             let position = Rc::new(Cell::new(queue.streams.len() as u32));
             queue.streams.push(RunQueueEntry { position: Rc::downgrade(&position), ..RunQueueEntry::default() });
+            queue.frontiers.push(CommitTime::default());
             queue.due.resize(queue.streams.len().div_ceil(64), 0);
-            Self { position }
+            Self { known: (queue.numbering, position.get()).into(), position }
         })
     }
 }
 
 impl StreamFrontier {
     pub(super) fn get(&self) -> CommitTime {
-        self.with(|queue, own| queue.streams[own].frontier)
+        self.with(|queue, own| queue.frontiers[own])
     }
 
     /// Moves the frontier, unless it is there already. The stream's readers will be told.
@@ -140,15 +154,20 @@ impl StreamFrontier {
     }
 
     fn with<T>(&self, act: impl FnOnce(&mut RunQueue, usize) -> T) -> T {
-        RUN_QUEUE.with_borrow_mut(|queue| act(queue, self.position.get() as usize))
+        RUN_QUEUE.with_borrow_mut(|queue| {
+            if self.known.get().0 != queue.numbering {
+                self.known.set((queue.numbering, self.position.get()));
+            }
+            act(queue, self.known.get().1 as usize)
+        })
     }
 }
 
 impl RunQueue {
     fn advance(&mut self, position: usize, frontier: CommitTime) {
-        let entry = &mut self.streams[position];
-        if frontier > entry.frontier {
-            entry.frontier = frontier;
+        if frontier > self.frontiers[position] {
+            self.frontiers[position] = frontier;
+            let entry = &self.streams[position];
             entry.posted.iter().for_each(|posted| posted.advance_to(frontier));
             for reader in 0..entry.readers.len() {
                 self.make_due(self.streams[position].readers[reader] as usize);
@@ -176,6 +195,18 @@ impl RunQueue {
         Some(64 * self.first_word + bit)
     }
 
+    /// Prefetches the task that will probably be visited after the one that has just been taken.
+    fn prefetch_next_task(&self) {
+        let mut word = self.due[self.first_word];
+        while word != 0 {
+            let entry = &self.streams[64 * self.first_word + word.trailing_zeros() as usize];
+            if !entry.is_resting {
+                return prefetch_rc(&entry.task);
+            }
+            word &= word - 1;
+        }
+    }
+
     /// Removes the streams that nothing writes or reads any more, and renumbers the others.
     fn forget_unused(&mut self) {
         let due = Vec::from_iter(std::iter::from_fn(|| self.take_first_due()));
@@ -187,6 +218,9 @@ impl RunQueue {
             self.survivors += usize::from(position.is_some());
             position.is_some()
         });
+        self.numbering += 1;
+        let mut is_kept = renumbered.iter().map(Option::is_some);
+        self.frontiers.retain(|_| is_kept.next() == Some(true));
         for positions in self.streams.iter_mut().flat_map(|entry| [&mut entry.inputs, &mut entry.readers]) {
             *positions = positions.iter().filter_map(|&former| renumbered[former as usize]).collect();
         }

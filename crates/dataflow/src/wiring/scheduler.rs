@@ -166,6 +166,7 @@ impl Scheduler {
     fn run_woken(&mut self, now: CommitTime) {
         loop {
             let Some(task) = run_queue::next_task() else { return };
+            task.harness.borrow().prefetch();
             if task.harness.borrow_mut().advance_if_idle() {
                 continue;
             }
@@ -273,6 +274,7 @@ impl ScheduledTask {
         let spent = if sweep == writer.sweep { spent } else { Duration::ZERO };
         let turn = TimeSlice { slice: SLICE.saturating_sub(spent), depth: writer.depth + 1, ..writer };
         let mut harness = self.harness.borrow_mut();
+        harness.prefetch();
         let is_allowed = || !turn.slice.is_zero() && turn.depth < MAX_PIPELINE_DEPTH && !is_costly(self.cost());
         if !(harness.can_take_at_once(time, rows, spent.is_zero(), turn) && is_allowed()) {
             return false;
