@@ -5,6 +5,7 @@
 //! arrangements what remains. See `journal/spilling.md`.
 
 pub(crate) mod disk;
+mod freed;
 pub(crate) mod share;
 pub(crate) mod table_share;
 
@@ -20,6 +21,7 @@ use deltaflow_memory::{LongRowTurns, MemoryTree};
 use deltaflow_model::{DiskSpace, NARROW_ROW_BYTES};
 use parking_lot::Mutex;
 
+use self::freed::FreedMemory;
 use self::table_share::TableAccounts;
 use crate::memory::disk::{SpillDisk, Spilled};
 use crate::memory::share::{
@@ -387,13 +389,14 @@ impl MemoryBudget {
 
     /// Sets the arrangements' share. `last_burst` is when a review last found the process in a burst, and `overrun` is
     /// what the last review remembered.
-    fn review_share(&self, last_burst: &mut Option<Instant>, overrun: &mut usize) {
+    fn review_share(&self, last_burst: &mut Option<Instant>, overrun: &mut usize, freed: &mut FreedMemory) {
         let budget = self.budget_bytes;
         let used = self.used_bytes();
         let pinned = used.saturating_sub(self.loose_bytes.load(Relaxed));
         let (resident, program) = resident_and_program_bytes().unwrap_or((2 * used, 0));
         let sample = MemorySample { budget, resident, earlier_overrun: *overrun, used, pinned };
         *overrun = sample.remembered_overrun();
+        freed.review(sample);
         self.resident_bytes.store(sample.resident, Relaxed);
         self.measured_used_bytes.store(used, Relaxed);
         self.program_bytes.store(program, Relaxed);
@@ -585,8 +588,9 @@ fn resident_and_program_bytes() -> Option<(usize, usize)> {
 fn start_threads(memory: &Arc<MemoryBudget>) {
     let mut last_burst = None;
     let mut overrun = 0;
+    let mut freed = FreedMemory::default();
     repeat("measure", Arc::downgrade(memory), move |memory| {
-        memory.review_share(&mut last_burst, &mut overrun);
+        memory.review_share(&mut last_burst, &mut overrun, &mut freed);
         false
     });
     repeat("spill", Arc::downgrade(memory), MemoryBudget::keep);
