@@ -119,6 +119,12 @@ impl Index {
         self.blocks[address.block] & address.bit != 0
     }
 
+    /// Prefetches the first blocks, which are all that a page of a few hundred ranks has.
+    #[inline]
+    pub(crate) fn prefetch_first_blocks(&self) {
+        deltaflow_model::prefetch_start(&self.blocks);
+    }
+
     /// Prefetches the block of `rank`, and the next one.
     #[inline(always)]
     pub(crate) fn prefetch_block(&self, rank: KeyRank) {

@@ -7,11 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use deltaflow_model::work::{self, Work};
+use deltaflow_model::{prefetch, prefetch_at, prefetch_start};
 
 use crate::format::rank::KeyRank;
-use crate::run::Run;
 use crate::run::directory::{MemberTag, RunDirectory};
 use crate::run::page::Page;
+use crate::run::{RankFinder, Run};
+
+/// This many of the newest runs are prefetched before a search. Older ones are large, or are listed.
+const PREFETCHED_RUNS: usize = 32;
+/// The indexes of a run of up to this many pages are prefetched, since a search will probably need each.
+const PREFETCHED_PAGES: usize = 2;
 
 /// A search for some ascending ranks. They are identified by their positions among the ranks that it began with.
 pub(crate) struct RunSearch<'a> {
@@ -82,4 +88,31 @@ impl<'a> RunSearch<'a> {
         work::count(Work::RunsSearched, candidates.partition_point(|&(tag, _)| tag <= member.tag()) - first);
         run.locate(self.ranks, run.pages_of(self.ranks, positions, &mut self.scratch), found);
     }
+}
+
+/// Prefetches a `run` itself, with the two reference counts that precede it.
+#[inline]
+pub(crate) fn prefetch_run(run: &Arc<Run>) {
+    const COUNTS_BYTES: usize = 2 * size_of::<usize>();
+    prefetch_at(Arc::as_ptr(run).addr() - COUNTS_BYTES, COUNTS_BYTES + size_of::<Run>());
+}
+
+/// Prefetches the way into each of `runs`. A search for a few ranks would otherwise miss the cache three times in each run,
+/// one miss after another.
+pub(crate) fn prefetch_for_search(runs: &[Arc<Run>]) {
+    let runs = &runs[runs.len().saturating_sub(PREFETCHED_RUNS)..];
+    runs.iter().for_each(prefetch_run);
+    let indexed = runs.iter().filter_map(|run| match &run.finder {
+        RankFinder::Indexes(indexes, _) => Some((run, indexes)),
+        RankFinder::Directory(_) | RankFinder::Absent => None,
+    });
+    for (run, indexes) in indexed.clone() {
+        prefetch_start(&run.outlines);
+        prefetch_start(indexes);
+        prefetch_start(&run.pages);
+    }
+    let of_small_runs =
+        indexed.filter(|(_, indexes)| indexes.len() <= PREFETCHED_PAGES).flat_map(|(_, indexes)| indexes);
+    of_small_runs.clone().for_each(|index| prefetch(&**index));
+    of_small_runs.for_each(|index| index.prefetch_first_blocks());
 }

@@ -32,7 +32,7 @@ use crate::memory::OpenRead;
 use crate::run::cursor::MergeCursor;
 use crate::run::mark::RowMark;
 use crate::run::page::Page;
-use crate::run::search::RunSearch;
+use crate::run::search::{RunSearch, prefetch_for_search};
 use crate::run::{Run, RunRole};
 use crate::saved::image::StateImage;
 use crate::table::{KeyGroup, TableSizes, TableSnapshot};
@@ -423,6 +423,7 @@ impl Snapshot {
     ///
     /// All runs are searched before any page is read from disk, so that the reads can be in flight together.
     fn locate_ranks(&self, group_ranks: &[KeyRank], wanted: Vec<u32>, only_newest: bool) -> Vec<Hit<'_>> {
+        prefetch_for_search(self.plain_runs());
         let rank = |group: u32| group_ranks[group as usize];
         let wanted = wanted.chunk_by(|&this, &that| rank(this) == rank(that));
         let wanted = Vec::from_iter(wanted.map(|alike| (alike[0], alike.len() as u32)));

@@ -28,6 +28,7 @@ use timely::progress::{Antichain, Stamp};
 use crate::format::StateFormat;
 use crate::memory::MemoryBudget;
 use crate::run::expiry::drop_expired_runs;
+use crate::run::search::prefetch_run;
 use crate::run::{Run, RunRole};
 use crate::size::StateSize;
 use crate::slab::Slabs;
@@ -53,6 +54,8 @@ pub(crate) struct Trace {
     unsettled_until: Option<Moment>,
     /// Neither the writer nor any reader needs what expired or was due before this time.
     forgotten_before: Rc<Cell<CommitTime>>,
+    /// Whether a run has been added since no merge was [overdue](Self::overdue_merge).
+    may_be_overdue: Cell<bool>,
 }
 
 /// The right to read a trace from some time on. Later runs are not merged until the reader advances or is
@@ -109,6 +112,7 @@ impl Trace {
             holds: RefCell::default(),
             unsettled_until: None,
             forgotten_before: Rc::default(),
+            may_be_overdue: Cell::default(),
         }
     }
 
@@ -150,6 +154,7 @@ impl Trace {
     /// Adds the changes of `time`, which must not be earlier than that of any previous change.
     pub(crate) fn append(&mut self, time: CommitTime, run: Arc<Run>) {
         assert!(run.role() == RunRole::Plain, "the spine takes only rows that have their keys");
+        self.may_be_overdue.set(true);
         self.append_span(time, Some(RunBatch::new(run, &self.own.format, &self.forgotten_before)));
     }
 
@@ -269,7 +274,10 @@ impl Trace {
     /// A merge that runs are piling up behind, if there is one.
     pub(crate) fn overdue_merge(&self) -> Option<Arc<Merge>> {
         let mut overdue = None;
-        self.for_each_run_list(|run_list| overdue = run_list.overdue_merge().or(overdue.take()));
+        if self.may_be_overdue.get() {
+            self.for_each_run_list(|run_list| overdue = run_list.overdue_merge().or(overdue.take()));
+            self.may_be_overdue.set(overdue.is_some());
+        }
         overdue
     }
 
@@ -437,7 +445,9 @@ impl RunReader {
         runs.extend_from_slice(aged.runs());
         self.agent.map_spans(|span| {
             if let Some(batch) = span.inner.as_ref().filter(|_| span.upper().less_equal(&until)) {
-                runs.extend_from_slice(&batch.run_list().runs);
+                let run_list = batch.run_list();
+                run_list.runs.iter().for_each(prefetch_run);
+                runs.extend_from_slice(&run_list.runs);
             }
         });
         if self.format.expiry.is_some() {
