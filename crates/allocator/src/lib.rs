@@ -163,7 +163,13 @@ impl SizeClass {
             let BlockStack { top, room_bytes } = &stacks[self.index];
             let block = Some(top.get()).filter(|block| !block.is_null())?;
             // SAFETY: `push` wrote this word, and nobody else has had the block since.
-            top.set(unsafe { block.cast::<*mut u8>().read() });
+            let below = unsafe { block.cast::<*mut u8>().read() };
+            top.set(below);
+            // The next call must read that block, which may have lain on the stack for a long time.
+            if !below.is_null() {
+                let origin: &[u8] = &[];
+                prefetch_index::prefetch_index(origin, below.addr().wrapping_sub(origin.as_ptr().addr()));
+            }
             room_bytes.set(room_bytes.get() + self.bytes);
             Some(block)
         })
