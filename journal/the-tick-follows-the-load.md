@@ -56,6 +56,12 @@ Both are within the freshness.
 Every answer was right. **No run could show either freshness being kept**, since the machine was too busy for any build to keep it. The costs are that the median rose from 146 to 182 ms in the first pair,
 and that a standby sequencer steps in 45 ms later, since it cannot know that the leader's tick was meant to be short.
 
+### A slow log
+
+At first a fixed quarter of the freshness was left for the ways in and out. The sequencer now times its own commits, and leaves more if two of them and a tenth of the freshness need it.
+In the simulation, with 55 ms for each sync, the slowest row would otherwise take over 250 ms. This was prompted by a cluster whose ticks seemed to spend 162 ms in the log. That proved to be the error of its clocks, and the true time was 13 ms.
+There the views took 82 ms of each tick, so the rule changes nothing for that cluster.
+
 ## Checkpoints
 
 A restart replays the work since the last checkpoint, and gains on the log only in the time that new ticks leave over. So with workers that are busy for a share `u` of the time, `t` seconds of log take `t u / (1 - u)`.
