@@ -132,7 +132,11 @@ impl Outlet {
         let subscriptions = &mut *self.subscriptions.borrow_mut();
         // Each reader is fetched into the cache while the one before it is being visited.
         subscriptions.iter().take(2).for_each(prefetch_rc);
-        let prefetch_reader = |at: usize| Some(prefetch_rc(subscriptions.get(at)?.upgrade()?.reader.get()?));
+        let prefetch_reader = |at: usize| {
+            if let Some(subscription) = subscriptions.get(at).and_then(Weak::upgrade) {
+                subscription.reader.get().into_iter().for_each(prefetch_rc);
+            }
+        };
         prefetch_reader(0);
         for (at, subscription) in subscriptions.iter().enumerate() {
             subscriptions.get(at + 2).inspect(|later| prefetch_rc(later));
