@@ -43,14 +43,15 @@ the allocator gives back the rest in pieces of 64 KiB, which splits the page. Th
 | Never give memory back (`MIMALLOC_PURGE_DELAY=-1`) | 95% | 0.95 | It is only a bound, since the budget relies on giving back. The resident size was the same. |
 | Purge every few minutes | | | It was not built. A split page stays split, so this would only put the loss off. |
 | Purge when much is free | | | The allocator does not say how much is. |
-| **Keep freed memory while the process is busy and has room** | 85% | | Chosen. |
+| Keep freed memory while the process is busy and has room, and its state has not shrunk by a quarter | 85%, 57% | 0.95, 0.96, with the prefetching | In a traced run, the state shrank after the opening load, and that one purge split 420 MB of pages for good. |
+| **The same, however the state shrinks** | | | Chosen. It was not measured, and should do as the first row does. The figures below are of the row above. |
 
-Memory is given back once the state has not changed for ten seconds or has shrunk by a quarter, and whenever the process takes over half of its budget, or over a quarter of it besides its state.
+Memory is given back once the state has not changed for ten seconds, and whenever the process takes over half of its budget, or over a quarter of it besides its state.
 The cost is that a busy process may stay near its peak size, within those limits. A process that has filled its budget gains nothing.
 
 | CPU after over before | prefetching alone | with the huge pages too |
 | --- | --- | --- |
-| the short job | 0.99 | 0.95 |
+| the short job | 0.99 | 0.95, 0.96 |
 | `depot_dashboards` at 100,000 rows a second | 0.92 | 0.95 |
 | `text_keyed_network` at 100,000 | | 0.94 |
 | `unlike_views` at 20,000 | 0.92 | 0.90 |

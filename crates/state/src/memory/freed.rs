@@ -19,8 +19,6 @@ const MIN_BUDGET_BYTES: usize = 2 << 30;
 const BUSY_BYTES: usize = 1 << 20;
 /// Memory is given back once the process has been quiet for this long, and is then not kept again for as long.
 const QUIET_AFTER: Duration = Duration::from_secs(10);
-/// Memory is also given back once the state has shrunk by a quarter and by this much, as it may when a view is dropped.
-const SHRUNK_BYTES: usize = 256 << 20;
 /// The allocator's delay while memory is kept, which is a week. With no delay at all it would forget what had been freed.
 const KEEPING_DELAY_MS: c_long = 7 * 24 * 3600 * 1000;
 
@@ -36,8 +34,7 @@ pub(super) struct FreedMemory {
 struct KeepingPolicy {
     /// The size of the state when it last changed by [`BUSY_BYTES`], and when that was.
     changed: (usize, Option<Instant>),
-    /// The largest size of the state since memory began to be kept, if it is being kept.
-    peak_bytes: Option<usize>,
+    is_keeping: bool,
     given_back_at: Option<Instant>,
 }
 
@@ -75,19 +72,17 @@ impl KeepingPolicy {
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| now - at < QUIET_AFTER);
         let has_room =
             budget >= MIN_BUDGET_BYTES && resident <= budget / 2 && resident.saturating_sub(used) <= budget / 4;
-        let peak_bytes = self.peak_bytes.unwrap_or(0).max(used);
-        let has_shrunk = peak_bytes - used > SHRUNK_BYTES.max(peak_bytes / 4);
-        let keeps = has_room && !has_shrunk && is_recent(self.changed.1) && !is_recent(self.given_back_at);
-        if self.peak_bytes.is_some() && !keeps {
+        let keeps = has_room && is_recent(self.changed.1) && !is_recent(self.given_back_at);
+        if self.is_keeping && !keeps {
             self.given_back_at = Some(now);
         }
-        self.peak_bytes = keeps.then_some(peak_bytes);
+        self.is_keeping = keeps;
         keeps
     }
 }
 
 #[test]
-fn freed_memory_is_kept_only_while_the_process_is_busy_has_room_and_has_not_shrunk() {
+fn freed_memory_is_kept_only_while_the_process_is_busy_and_has_room() {
     // Each look is the second at which it is taken, and the MiB that are resident and that the state takes.
     let kept = |budget_mib: usize, looks: &[(u64, usize, usize)]| {
         let start = Instant::now();
@@ -103,6 +98,6 @@ fn freed_memory_is_kept_only_while_the_process_is_busy_has_room_and_has_not_shru
     assert_eq!(kept(2000, &[(0, 200, 100)]), [false], "a small process has no huge pages");
     assert_eq!(kept(8000, &[(0, 4000, 3000), (1, 4100, 3100)]), [true, false], "it takes over half of its budget");
     assert_eq!(kept(8000, &[(0, 900, 500), (1, 3000, 600)]), [true, false], "too much of it is not state");
-    let shrinking = [(0, 2500, 2000), (1, 2500, 1600), (2, 2500, 1400), (3, 1900, 1410), (12, 1900, 1420)];
+    let shrinking = [(0, 2500, 2000), (1, 2500, 1000), (2, 2500, 400), (3, 900, 410), (12, 900, 420)];
     assert_eq!(kept(8000, &shrinking), [true, true, false, false, true]);
 }
