@@ -10,7 +10,7 @@ impl BinderVersion {
     /// This release's version. Raise it if some text is bound otherwise than in the last release, or if that release's
     /// recorded choices no longer fit the planner. Every definition is then bound again before anything is served, so
     /// raise `OLDEST_PEER_VERSION` with it. See `journal/a-views-text-is-its-definition.md`.
-    pub const CURRENT: Self = Self(3);
+    pub const CURRENT: Self = Self(4);
 
     /// The version with this number. That of release 0.4.0 is 2.
     pub const fn new(number: u32) -> Self {

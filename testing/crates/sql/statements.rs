@@ -325,6 +325,19 @@ fn a_plain_view_that_had_two_columns_for_a_pair_gets_one() {
 }
 
 #[test]
+fn a_view_from_before_times_could_be_infinite_is_bound_again() {
+    let stored = view_of("CREATE VIEW w AS SELECT id FROM t WHERE seen IS NOT NULL");
+    let sql = "SELECT id FROM t WHERE isfinite(seen)";
+    let view = View { sql: sql.into(), bound_by: BinderVersion::new(3), ..View::clone(&stored) };
+    let mut catalog = catalog();
+    catalog.edit(&Edit::Create(Item::View(view.into()))).unwrap();
+    assert!(catalog.needs_rebinding());
+    let rebound = rebind(&catalog).draft;
+    let relation = &rebound.get("w").unwrap().as_view().unwrap().relation;
+    assert!(*relation == view_of(&format!("CREATE VIEW w AS {sql}")).relation && *relation != stored.relation);
+}
+
+#[test]
 fn a_rule_that_an_earlier_upgrade_put_in_doubt_stays_so() {
     let mut catalog = catalog_of("CREATE TABLE r (s text DEFAULT 'a')");
     let restate = |catalog: &mut Catalog, sql: &str, version| {
