@@ -144,3 +144,8 @@ These have never been tried at that size:
 
 **The question.** With compaction's division, the emptied worker's start and the pieces of a backfill changed, does the same cluster hold an eighth through the backlogs, the hub, an emptied worker and four new views, with its standby sequencer alive and every answer checked?
 And of the 162 ms that a tick seemed to spend in the log, how much was the error between clocks? Our own machine lacks both the disk and the idle cores to say. The machines are those of the third try, with one more store, since the stream is longer.
+
+## A quarter of the day
+
+**The question.** The whole day needs replicas of several processes, twice as many stores and more than one loader, and none of those has run on separate machines at any size. Do 2.88 billion scans of 240 million live parcels hold on 16 workers in replicas of two,
+with the smaller state of 6260ab57? Each worker and each store holds about what it did in the fourth try, so whatever grows is a cost of the whole: the compactor, the views' size, and the exchange within a replica.
