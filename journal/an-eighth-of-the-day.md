@@ -1,5 +1,7 @@
 # An eighth of the day, on separate machines
 
+Three tries failed, and [the fourth](#the-fourth-try) held with every answer right. [A quarter](#a-quarter-of-the-day) was tried after it. The sections are in the order in which they were written.
+
 ## The questions
 
 1. Does `whole_day.py` start, load, break and check a cluster on machines that are really apart, and are its readings of each machine's time sound? Network namespaces share one set of CPU and disk counters, so they cannot tell.
@@ -111,7 +113,7 @@ These are shares of the machines' time, in percent, from the kernel's counters. 
 2. **The emptied worker kept starting again.** It gave up its replica after 102 s, 51 s and 81 s, each time to start from a later checkpoint of its twin, and was 54 to 68 s behind when it reported. The policy judges a replica that has only just opened 11 GB. Whether it would have gained if left alone is not known.
 3. **New views cost live rows up to 3.9 s**, while their shard had one replica and compaction was busy. These three were not run apart.
 
-## What the whole day needs
+## What the whole day seemed to need after the third try
 
 **Do not start it before the first of those is mended, and an eighth has been checked.** An eighth takes 40 minutes and 75 core-hours on the machines above. All runs here took 140 core-hours. The figures below are eight times the third try's, and none has been run.
 
@@ -144,6 +146,80 @@ These have never been tried at that size:
 
 **The question.** With compaction's division, the emptied worker's start and the pieces of a backfill changed, does the same cluster hold an eighth through the backlogs, the hub, an emptied worker and four new views, with its standby sequencer alive and every answer checked?
 And of the 162 ms that a tick seemed to spend in the log, how much was the error between clocks? Our own machine lacks both the disk and the idle cores to say. The machines are those of the third try, with one more store, since the stream is longer.
+
+### What was changed first
+
+Compaction now [divides a few files at a time](dividing-a-few-files-at-a-time.md), and an emptied worker [fetches differences before it opens](an-emptied-worker.md). That left the new views.
+
+**Wrong guess.** We looked for a step of a backfill that follows the history, with a build that logged each long step of a worker or of the collector. There was none. Sizing a slice follows the slice, and took up to 36 ms on the cluster.
+But a slice of a stream in a key group looked up 4,096 keys at once, and gave up to 32,768 rows in one piece, each from a random place in the history. A turn cannot end within a piece, and a tick may wait for one at each of its exchanges.
+A piece now has about 2,048 rows. Both builds ran at once, on two shards of one thread with 16 million scans, at a load of 70:
+
+| pieces | steps of the scan and its combiner that took 5 ms of CPU or more | their sum | the new views took | live p99 | worst |
+| --- | --- | --- | --- | --- | --- |
+| of 4,096 keys | 1,516 | 15.0 s | 14.5 s | 289 ms | 333 ms |
+| **of 2,048 rows** | 204 | 2.7 s | 15.7 s | 257 ms | 324 ms |
+
+That is one pair, and **it does not show that this was the cause of the 3.9 s**, which we never saw again. In the third try a replica was missing and compaction was busy too. No cluster has run the old pieces without those.
+
+The benchmark used to end unchecked if a batch was held for two minutes, or if a lookup, a read or a new view failed. A batch now waits for half an hour, all of which counts in its delay, and each of the others counts as a wrong answer.
+A run still ends unchecked if its subscription breaks for good, or if the engine is far behind at the end.
+
+### It held
+
+The build was a226e859 with that logging. The load took 961 s, and the stream ran for 14 minutes. **All 604 views, of 7.4 million rows, were right by a read, the 600 by their subscription too, and so were 84,000 lookups.**
+The standby sequencer was alive, but never had to take over. The run took 66 core-hours. These figures are of all lanes.
+
+| minute | what happened | p50, ms | p99 | worst | worst backlog | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | | 235 | 535 | 657 | 494 | 23.6 |
+| 2 | | 340 | 684 | 911 | 667 | 23.9 |
+| 3 | A worker was killed and emptied. | 350 | 630 | 827 | 543 | 21.9 |
+| 4 | | 247 | 510 | 703 | 370 | 22.4 |
+| 5 | It had fetched its state, and began to open it. | 301 | 541 | 671 | 738 | 24.8 |
+| 6 | It caught up. | 266 | 658 | 883 | 579 | 27.7 |
+| 7 | | 233 | 460 | 605 | 256 | 22.7 |
+| 8 | Four new views were begun. | 484 | 754 | 984 | 989 | 46.1 |
+| 9 | | 416 | 742 | 933 | 564 | 39.6 |
+| 10 | | 351 | 552 | 673 | 472 | 45.1 |
+| 11 | They answered. | 283 | 510 | 640 | 301 | 33.0 |
+| 12 | | 249 | 390 | 559 | 445 | 24.3 |
+| 13 | | 237 | 345 | 485 | 282 | 23.7 |
+| 14 | | 261 | 420 | 563 | 331 | 24.7 |
+| all | | 288 | **646** | 984 | 989 | 28.8 |
+
+No live row took a second, but by only 16 ms, in one run. **The goals of 250 ms and of 8 cores are missed**: the workers of one replica took 10.2 cores while calm. State was 29.6 bytes a scan in each replica.
+Compaction trailed by at most 11 s in the stream, and by 59 s while the opening manifests were imported. It never divided the manifests, so this run does not test the division.
+
+| phase | took | the limit | how the limit is counted | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start | 5 s | | | 3 s | 5 s | 5 s |
+| load of 1.76 billion rows | 961 s | 261 s | The spike's 4.75 µs a row, in two replicas, on 64 cores. | 908 s | 908 s | 908 s |
+| a tick of the calm stream | 107 ms | 15 ms | As in the third try. | 107 ms | 252 ms | 252 ms |
+| a live row | 288 ms | 65 ms | That, and half a tick. | 288 ms | 646 ms for the slowest 1% | 984 ms |
+| the emptied worker | 178 s | 38 s | Its 11.3 GB, at 294 MB a second. | | | |
+| the new views | 215 s | 93 s | The 1.2 µs that each of 1.68 billion rows took, on a replica's 22 idle cores. | 214 s | 214 s | 214 s |
+| the check | 193 s | | | | | |
+
+| phase | machines | cores of our processes | computing | sending | disk | withheld by the host | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | workers | 34.5 | 53 | 3 | 0 | 11 | 32 |
+| calm stream | workers | 20.4 | 32 | 4 | 0 | 14 | 50 |
+| | gateways | 1.6 | 13 | 9 | 0 | 25 | 53 |
+| | stores | 1.3 | 8 | 11 | 1 | 14 | 66 |
+| | sequencers | 0.6 | 5 | 5 | 0 | 13 | 77 |
+| emptied worker | workers | 21.4 | 33 | 4 | 1 | 13 | 49 |
+| new views | workers | 39.4 | 61 | 4 | 0 | 6 | 29 |
+
+- **The 162 ms in the log were very likely the clocks.** On these fresh machines the sequencers' clocks were 42 and 105 ms behind the loader's, and the workers' 1 to 18 ms. Once we had set them in step, a calm tick spent 15 ms in the log, 2 in routing, 32 in tables and 68 in views.
+  They drifted again, so that the log's stage read 3 ms 25 minutes later. A live row's delay is taken on one clock, and has no such error.
+- **A shorter tick would not reach 250 ms here.** The tick's policy times only the way from a commit to the replicas' reports, and allows a fixed quarter of the freshness for the ways in and out. At a cost of 100 ms it already knows that it cannot keep 250, and leaves ticks 95 ms apart.
+  A row had its receipt after 114 ms at the median, and after 283 ms at the p99. The rest is the tick's own time in the slowest shard, and the way out.
+- **The calm stream was slower than the third try's**, whose p99 was 355 ms. The hosts withheld more: 25% of the gateways' time against 14%, and 14% of the workers' against 9%. For some seconds they withheld 59% of one gateway and 55% of one worker.
+  The last worker had the median's updates, and took 1.08 times as long for each. We take the hosts for the cause, but no run separates them from the build.
+- **The emptied worker** fetched 11.3 GB in 79 s, and three differences in 22 s. It then took 63 s to open that and to bring most views up to date, and 10 s for the slowest.
+- **During the new views a tick spent 156 ms in views**, against 68. The steps of over 25 ms that remain are mostly the backfills' own, with a mean of 33 ms and a worst of 143. By their nodes, they are the combiner's grouping of partial sums, and the pieces of the manifests.
+  Dividing those is the next thing to try. So is reading a slice by pages, since finding and unpacking scattered rows had 23% of the samples.
 
 ## A quarter of the day
 
