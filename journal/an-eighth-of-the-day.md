@@ -225,3 +225,5 @@ Compaction trailed by at most 11 s in the stream, and by 59 s while the opening 
 
 **The question.** The whole day needs replicas of several processes, twice as many stores and more than one loader, and none of those has run on separate machines at any size. Do 2.88 billion scans of 240 million live parcels hold on 16 workers in replicas of two,
 with the smaller state of 6260ab57? Each worker and each store holds about what it did in the fourth try, so whatever grows is a cost of the whole: the compactor, the views' size, and the exchange within a replica.
+
+While it ran we added a second question, since no sequencer had failed in either run. If the leading sequencer is killed two minutes before the end, does the standby keep publishing snapshots while it reads the keys of half a billion manifests?
