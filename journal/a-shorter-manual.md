@@ -35,3 +35,8 @@ The changelog also described the formats that 0.2.0 added. No user needs those, 
 ## Figures
 
 The page on performance mixed the runs of many builds. One script, `bench/scripts/figures.py`, now produces all that it shows, and [the older figures](figures-of-earlier-builds.md) moved here.
+
+## What was not reached
+
+The aim was about 50,000 written words. Counted by `wc -w`, without the generated pages and the lists of functions and metrics, the manual went from about 94,000 to about 92,000, which now includes the known issues, and the changelog from 17,000 to under 9,000.
+Most of what we read was a limit, a reason or a step that still holds, and unpacking a compressed sentence makes it longer. Only past runs, lists of modules and what stood twice could go. To come near the aim, the product itself would need fewer special cases.
