@@ -46,10 +46,11 @@ A worker that has stood within an import for a second now drops the snapshots th
 
 | | before | after |
 | --- | --- | --- |
-| rows applied 147 s after the commit | 8.4 million | 28 million |
+| records that the table held 147 s after the commit, as twice one worker's | 8.4 million | 28 million |
 | peak resident memory, with 60 MiB of the program's file | 338 MiB | 310 MiB |
 
-The process still passes its budget by a fifth, and the import is still held back for most of the time. The compactor's filter of keys takes 32 MiB, and about 90 MB were resident but not live.
+**This is no cure.** A second run held 31 million records after 285 s and had not ended, so a row makes more than one record, and probably two. That run also stood still once for 85 s.
+The process still passes its budget by a fifth. The same rows into an append-only table ended in 39 and 55 s even before the change. The compactor's filter of keys takes 32 MiB, and about 90 MB were resident but not live.
 
 ## The rate
 
