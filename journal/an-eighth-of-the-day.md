@@ -1,6 +1,6 @@
 # An eighth of the day, on separate machines
 
-Three tries failed, and [the fourth](#the-fourth-try) held with every answer right. [A quarter](#a-quarter-of-the-day) was tried after it. The sections are in the order in which they were written.
+Three tries failed, and [the fourth](#the-fourth-try) held with every answer right. So did [a quarter](#a-quarter-of-the-day), which is the largest size that has been run, although some of its rows took over a second. The sections are in the order in which they were written.
 
 ## The questions
 
@@ -151,7 +151,7 @@ And of the 162 ms that a tick seemed to spend in the log, how much was the error
 
 Compaction now [divides a few files at a time](dividing-a-few-files-at-a-time.md), and an emptied worker [fetches differences before it opens](an-emptied-worker.md). That left the new views.
 
-**Wrong guess.** We looked for a step of a backfill that follows the history, with a build that logged each long step of a worker or of the collector. There was none. Sizing a slice follows the slice, and took up to 36 ms on the cluster.
+**Wrong guess.** We looked for a step of a backfill that follows the history, with a build that logged each long step of a worker or of the collector. We found none, while the state was in memory. Sizing a slice follows the slice, and took up to 36 ms on the cluster.
 But a slice of a stream in a key group looked up 4,096 keys at once, and gave up to 32,768 rows in one piece, each from a random place in the history. A turn cannot end within a piece, and a tick may wait for one at each of its exchanges.
 A piece now has about 2,048 rows. Both builds ran at once, on two shards of one thread with 16 million scans, at a load of 70:
 
@@ -218,7 +218,7 @@ Compaction trailed by at most 11 s in the stream, and by 59 s while the opening 
 - **The calm stream was slower than the third try's**, whose p99 was 355 ms. The hosts withheld more: 25% of the gateways' time against 14%, and 14% of the workers' against 9%. For some seconds they withheld 59% of one gateway and 55% of one worker.
   The last worker had the median's updates, and took 1.08 times as long for each. We take the hosts for the cause, but no run separates them from the build.
 - **The emptied worker** fetched 11.3 GB in 79 s, and three differences in 22 s. It then took 63 s to open that and to bring most views up to date, and 10 s for the slowest.
-- **During the new views a tick spent 156 ms in views**, against 68. The steps of over 25 ms that remain are mostly the backfills' own, with a mean of 33 ms and a worst of 143. By their nodes, they are the combiner's grouping of partial sums, and the pieces of the manifests.
+- **During the new views a tick spent 156 ms in views**, against 68. The steps of over 25 ms that remain are mostly the backfills' own, with a mean of 33 ms and a worst of 143 on the two workers that we examined. By their nodes, we take them for the combiner's grouping of partial sums, and the pieces of the manifests.
   Dividing those is the next thing to try. So is reading a slice by pages, since finding and unpacking scattered rows had 23% of the samples.
 
 ## A quarter of the day
@@ -227,3 +227,64 @@ Compaction trailed by at most 11 s in the stream, and by 59 s while the opening 
 with the smaller state of 6260ab57? Each worker and each store holds about what it did in the fourth try, so whatever grows is a cost of the whole: the compactor, the views' size, and the exchange within a replica.
 
 While it ran we added a second question, since no sequencer had failed in either run. If the leading sequencer is killed two minutes before the end, does the standby keep publishing snapshots while it reads the keys of half a billion manifests?
+
+**It held, and all 604 views and 72,000 lookups were right. But the rows of eight seconds in 720 took over a second, and up to 1,158 ms.** The build had the same logging of long steps, and the run took 113 core-hours.
+There were 16 workers of 8 cores in four shards, 14 stores of 2, four gateways and two sequencers of 4, three members of etcd, and two loaders of 8 with four lanes each.
+
+| minute | what happened | p50, ms | p99 | worst | worst backlog | cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | | 210 | 353 | 459 | 265 | 26.2 |
+| 2 | | 214 | 376 | 559 | 224 | 25.7 |
+| 3 | A worker was killed and emptied. | 201 | 336 | 546 | 265 | 24.0 |
+| 4 | | 224 | 566 | 767 | 334 | 27.2 |
+| 5 | It caught up. | 307 | 528 | 624 | 434 | 33.7 |
+| 6 | | 212 | 336 | 543 | 295 | 26.1 |
+| 7 | Four new views were begun. | 578 | 950 | **1,112** | **1,043** | 67.3 |
+| 8 | | 419 | 743 | 868 | 504 | 52.8 |
+| 9 | | 383 | 644 | 750 | 516 | 48.6 |
+| 10 | | 343 | 633 | 781 | 544 | 49.3 |
+| 11 | The leading sequencer was killed. | 451 | 972 | **1,158** | 455 | 42.5 |
+| 12 | The new views answered. | 229 | 500 | 690 | 256 | 29.1 |
+| all | | 268 | **811** | 1,158 | 1,043 | 37.7 |
+
+| phase | took | the limit | how the limit is counted | half had finished | 90% | the last |
+| --- | --- | --- | --- | --- | --- | --- |
+| start | 4 s | | | 2 s | 3 s | 4 s |
+| load of 3.31 billion rows | 982 s | 246 s | 4.75 µs a row, in two replicas, on 128 cores. | 988 s | 994 s | 994 s |
+| a tick of the calm stream | 76 ms | 11 ms | 40,000 scans at 4.75 µs on a replica's 64 cores, and four round trips of 2 ms. | 76 ms | 91 ms | 91 ms |
+| a live row | 268 ms | 61 ms | That, and half a tick. | 268 ms | 811 ms for the slowest 1% | 1,158 ms |
+| the emptied worker | 143 s | 31 s | Its 9.1 GB, at 294 MB a second. | | | |
+| the new views | 306 s | 76 s | 1.2 µs for each of 3.36 billion rows, on a replica's 53 idle cores. | 301 s | 307 s | 307 s |
+| the check | 258 s | | | | | |
+
+The load then followed the clock for two minutes, until `--load-seconds` had passed. A tick's time leaves out most of its stay in the log, since the clocks had drifted again.
+
+| phase | machines | cores of our processes | computing | sending | disk | withheld by the host | waiting |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| load | workers | 48.0 | 38 | 4 | 0 | 7 | 52 |
+| calm stream | workers | 22.1 | 18 | 3 | 0 | 7 | 73 |
+| | gateways | 1.6 | 10 | 10 | 0 | 7 | 73 |
+| | stores | 1.8 | 6 | 9 | 1 | 5 | 79 |
+| | sequencers | 0.5 | 7 | 5 | 0 | 5 | 83 |
+| emptied worker | workers | 25.4 | 20 | 4 | 0 | 9 | 67 |
+| new views | workers | 47.9 | 37 | 3 | 0 | 7 | 52 |
+
+- **Twice the history cost a tenth more CPU**, on twice the workers and another build. State was 22.0 bytes a scan in each replica, against 29.6, and a worker's memory reached 12.9 GB, against 19.1.
+- **The calm stream was fresher than the eighth's**, on hosts that withheld half as much or less. No worker stood out: the last had the median's updates and the median's time for each.
+- **The load took 3.4 million rows a second**, and its workers waited for half of the time. So their CPU is no longer its limit. We did not find what is.
+- **The emptied worker's partner fetched its whole share again**, 8.7 GB, although its own disk was intact, and kept its old checkpoint meanwhile. Its disk reached 20.2 GB, where no other passed 13.1.
+- **The standby led 0.3 s after the kill**, and no row of the next four seconds took 700 ms. It began to read the keys of 480 million manifests 6 s later, and compaction trailed by at most 20 s. We did not see it finish reading.
+  The worst row came 18 s after the kill, while a new view was still being backfilled, and we do not know which of the two it was due to.
+
+## What stops the next size
+
+Nothing failed outright, so these are the things that grew.
+
+1. **A backfill costs live rows too much.** Ticks spent 167 ms in views during the new views, against 42. Six of the eight bad seconds came together, 8 s after the views were created, when all the backfills ran at once.
+   The pacing reacts only once a replica trails by 500 ms, which leaves too little of the second when a row's way in and out takes 200. It should follow the freshness, and the combiner's steps should be divided. Neither has been tried.
+2. **The p99 of 250 ms was never met on these machines**, whose best minute had 336. A row has its receipt only after 108 ms.
+3. **The opening import of manifests put compaction 59 s behind at an eighth, and 103 s at a quarter.** At a day that would be about seven minutes, and input is held back long before.
+4. **Compaction has not divided a table of this size.** Deferred changes were under 2% of the manifests. A run of hours would come to it.
+5. **Nothing was cold.** Every worker's state fitted in memory, and a backlog was at most two hours old.
+
+[The page on sizing](../docs/operations/sizing.md#marrows-eight-hours) has the machines that follow for a day. They replace those that were worked out after the third try.
