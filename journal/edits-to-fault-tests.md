@@ -355,3 +355,28 @@ Nothing was removed from `testing/simulation`, `writes.md`, `kafka.md` or `postg
 | `cluster.md`: a standby takes over in 155 to 175 ms, for 110 to 130 ms. | **Weaker** under input, as a figure and not as a promise. |
 | `files.md`: `load` holds a few batches in memory, for one. | Weaker in memory. Its promises about repeats are unchanged. |
 | `security.md`, and what a cluster does not survive | As strict or stricter. |
+
+## The review of what changed from 2e640c55 to 9621a35d
+
+A reviewer (a model) that wrote none of the edits read the lines that were removed from the tests, the generators, the checkers and the contract. It ran none of those tests.
+It then added `--matched` and `--dossiers` to the history checker, which nobody else has read. No seed, rate or deadline of a fault test has changed.
+
+| edit | verdict |
+| --- | --- |
+| The fault suite no longer reads `53000` as 429, and a full gateway admits more subscribers (`follow/memory.rs`). | **As strict again as on 46cab0f3, and the mend is partial.** The test of the readers' share comes first and is unchanged, and admission reserves nothing. But a good subscriber still waits for room for a line of over 16 KiB, and is ended after 20 s, and a good token's answer of over 128 KiB is still refused. The known issues say so. Only limited tokens are counted, so an administrator's slow readers do not get its next subscriber refused. |
+| The rigs set `DELTAFLOW_ALLOW_SMALL_MEMORY`, and found-672's script is gone. | As strict. The budgets are the same, that script accepted a refusal, and a new test has the refusal in four commands. |
+| The scripts of K82 and K83 are gone. | As strict. `postgres/infinities.rs` and `failover.rs` have their cases. The stand-in is now tested in one process, and no longer on the real program. |
+| Tests of refused rows use the year 250,000 and the numeric `Infinity`, for `infinity` and `NaN`. Arrow's refused second is `i64::MAX - 1`. | As strict. The old values are now stored, and the assertions are the same. |
+| `everyday_expressions_cannot_fail` lets a difference of times fail. | Right for the new rule, which is **weaker**: one infinity fails a view that measures its column, even in a row that the view leaves out. Such a value could not be stored before. |
+| The expressions' new sample passes over some of our errors. | As strict. The excuses hold only for the new sample, and the old one draws first. |
+| The shortcut's unit tests count in tenths, and give 10 GiB a measured fetch of 220 s. | The expected moments are the same. **That one case is easier**, since the policy no longer guesses that time from the size. Three new tests have the rest. |
+| A sink into a table stops at a possible gap and after a restore, and a `PURGE` that it could not pass on is refused. The tests now set the options that go on. | Stricter. Each checks the stop or the refusal first, and then the same rows as before. One test of `kept_facts.rs` only sets the option. |
+| A CSV with semicolons is accepted, where a test expected a hint. | Right for the new rule. |
+| Marrow's benchmark goes on after a failed lookup, read or late view. | As strict. Each is reported as wrong, and the run fails. |
+| Its stream waits 30 minutes for a batch, as its load did. | **More patient.** The wait counts in the rows' delay, and the trial keeps its own limit. |
+| The mutant `key-range-misses-its-first-key` is gone, and five are new. | **Less in one respect.** Its line has moved to `ranges.rs`, where no mutant changes it. |
+| Recorded plans | They show the matched join, the count of `NaN`s and the checks for infinities. Three plans of `time.txt` gained a node for errors. |
+| The model of flow control can delay the log. | As strict. The old cases have no delay, and keep their bounds. |
+| Two of the new tests were eased after they had failed. The oracle's `matched` asks for 10 joins that swept and allows 2 to go on, where it asked for 12 that stopped. `infinities.rs` has `>` for a `BETWEEN`. | The first is looser about sweeps, and compares the same answers. We ran the `BETWEEN` on the program. With an infinite `since`, the view fails, while the ad-hoc query answers with the right finite rows, where PostgreSQL 15 would fail. |
+| The contract's limits have moved to `limits.md`. | No weaker. A row's largest setting reads 16 MiB for 16 MB. Promise 7 refuses a budget under 256 MiB, and a restore brings back no revoked grant, which are both stronger. |
+| Promise 7 admits that a start with more workers than before can overrun the budget, and promise 4 that a malformed row has its batch refused. | **These are admissions** that the contract's text of those promises lacked. The list of promises now marks the second as a weakening. |

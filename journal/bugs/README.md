@@ -614,6 +614,7 @@ Each entry says how a bug showed, what caused it, how it was fixed and which tes
 - [`lag` and other short frames stored the retractions of expired rows](bug-found-862-short-frames-stored-expiries.md)
 - [A window that was partitioned by the event time kept rows that had gone](bug-found-863-a-walk-hid-rows-keyed-by-time.md)
 - [found-960](bug-found-960-syncs-blocked-a-single-threaded-runtime.md): On a single-threaded runtime, every sync of the log stopped the whole engine
+- [found-970](bug-found-970-purges-keep-a-recovery-from-ending.md): Frequent purges keep a recovery from ending (open)
 - [K1](bug-K1-start-with-a-wrong-clock.md): A wrong clock expires rows for good (K1, K2 and K3)
 - [K11](bug-K11-audit-after-the-answer.md): A crash lost the audit records of answered requests
 - [K5](bug-K5-disk-replaced-under-a-node.md): A disk that was replaced under a running node went unnoticed
