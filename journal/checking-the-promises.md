@@ -1,7 +1,7 @@
 # Checking the promises
 
 [The history checker](../testing/promises/README.md) was written from the documents alone, and judges what clients saw against [a list of promises](../testing/promises/PROMISES.md).
-[The last section](#from-040-to-050) has its runs since 0.4.0, and [the one before](#from-020-to-030) those since 0.2.0. The rest are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
+[The last section](#the-runs-on-9621a35d) has its latest runs, of which one failed. Two others have those [since 0.4.0](#from-040-to-050) and [since 0.2.0](#from-020-to-030). The rest are all its runs during the round of fixes, failures included. Each used a debug build, unless it says otherwise, on a machine that was often overloaded about five times.
 
 **On the mended code no run that was judged found a lost row or a crash. One run on fbd25dd5 found a wrong answer, and two on 2fc83328 each found a bug. All three have been fixed.** In one of those two, the views of a cluster with two shards stopped
 and did not recover. In the other, a subscriber was told that a view had been dropped, when it had only been suspended and resumed.
@@ -664,3 +664,43 @@ The load average was over 400, and other runs shared its cores.
 | `alive` | A store whose files could not grow aborted with a panic. | The witness fails with an error and a hint, and keeps its ledger's lock so that nothing more is written. |
 
 The tests are in `testing/program/cluster/restarts.rs`, and `a_live_query_that_only_the_other_replica_has_served_is_not_blamed_for_failed_starts` in `crates/cluster/src/tests/failover/illness.rs`. Each was seen to fail without its fix.
+
+## The runs on 9621a35d
+
+This is the last check of the round, on a `quick` build of its last engine. Someone (a model) who wrote none of that engine ran it beside a full CI, at a load average of 60 to 360 on 32 cores.
+**No run found a lost row, a wrong answer or a crash. The long run failed `recover`, for a bug that is still open** ([found-970](bugs/bug-found-970-purges-keep-a-recovery-from-ending.md)). None was repeated.
+
+The workload reached neither the join that stores only unmatched rows nor, by our arithmetic, a table that compaction divides. So the checker gained `--matched` and `--dossiers`, which are off by default.
+Every run below had `--matched --dossiers --barcodes --imports --light --overlap 2 --ddl-every 6`. `S` stands for `--shape shards --rate 3000 --memory 48MiB --ignore memory --tls --faults default,hardware`.
+
+| options | faults | batches | MiB spilled | answers of views compared | result |
+| --- | --- | --- | --- | --- | --- |
+| `S --seed 7101 --seconds 1200 --facts --moments 4 --check-seconds 60` | 35 | 24,466 | 187 | 18,993 | **`recover` 4**, in 7 recoveries. Also `memory`, which was ignored from the start, at 279 MiB. |
+| `--shape set-zones --seed 7102 --seconds 360 --rate 2000 --memory 256MiB --facts --moments 2 --check-seconds 30` | 26 | 21,881 | 31 | 17,880 | No violation, and the budget was kept by workers and gateways. One recovery took 193 s, for the same bug. |
+| `S --seed 7104 --seconds 660 --moments 2 --check-seconds 40` | 50 | 37,576 | 288 | 7,905 | Only `memory`, which was ignored from the start, at 141 MiB. One recovery took 233 s. |
+
+**With seed 7101, no replica had caught up from the third minute until after the load had ended, for 20 minutes.** Gateways turned 36 purges into rebuilds, and every start was from the same snapshot.
+The workers caught up 211 s after their last start. The final tables and views, and the restores, were then right. So that run says much about a long replay, and little about views that are served under faults.
+
+Seed 7104 was begun for that reason, while 7101 was still running. It lacks `--facts`, whose client sends the frequent purges, and **it does not undo the failure**. It took the place of a planned run of `grid` with reshards, with seed 7103, which was never started.
+So no run served views under faults for 20 minutes. Its slow recovery followed the kill of one worker, which had caught up after 51 s. Subscribers were served throughout, but `cluster status` or the probe did not pass for three more minutes, and we did not find out why.
+
+[The failure of `recover` on 6a668603](checking-key-groups-and-facts.md#twenty-minutes-on-6a668603) also came after all nodes had been killed, and with `--facts`. It may have been this bug, but we have not seen its logs, and etcd was starved too. Seed 5105 above looks like this bug.
+
+Three rehearsals on 6260ab57 had no violation but the ignored `memory`: `shards` with seed 7000 for 100 s, `set-zones` with seed 7001 for 180 s, and `grid` with seed 7002 for 120 s.
+
+| what had changed | whether the runs reached it |
+| --- | --- |
+| Dividing a table | In part. Each run divided `dossiers` into key ranges. Its 90 MB fit in one burst, so **no division was spread over several snapshots**. |
+| A new compactor | Yes. Sequencers took over many times, and their compactors read the tables' keys again. |
+| Fetching before opening | Yes, and three fetches with seed 7102 had a second round. A replica of two processes fetched only in the rehearsal of `grid`. The logs of 7102 and 7104 show no shortcut. |
+| A replica that stands in | Yes. With seed 7102, a spare formed one beside the other replica when a zone was lost. |
+| The key group | Yes, with `--barcodes`, but with only tens of thousands of live keys. |
+| The matched join | Yes. `EXPLAIN` on 6260ab57 showed it in all eight new queries, and keys were deleted throughout. The sweeps were not counted. |
+| Reshards, rolling restarts, a bucket, and `serve` under faults | No. |
+
+Only 42 answers were recomputed just after a purge, all with seed 7101. Three more things showed, and none was followed up.
+
+- A sequencer took 491 MiB with seed 7102, whose budget was 256 MiB. The checker holds only workers and gateways to the budget.
+- Stores reported hundreds of copies of segments as "missing or damaged" within a second. With seed 7104 no fault was under way, and the segments were about 80 s old, so a repair had probably met their deletion.
+- The first line about a replay can say that the slowest view gains 357 million seconds a second.
