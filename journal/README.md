@@ -16,7 +16,7 @@ the project has since replaced: [this table](words.md) translates them.
 | **Replicas and shards** | [twins](two-replicas.md) · [feeds](feeds.md) · [resharding](resharding.md) · [upgrades](upgrades.md) · [checkpoints](checkpoints.md) · [a warm restart](a-warm-restart.md) · [bounded history](bounded-history.md) · [catching up](catching-up.md) · [containing failures](containing-failures.md) · [when a view is suspended](when-a-view-is-suspended.md) · [leaving a poisoned log](leaving-a-poisoned-log.md) · [the cut](sharding-a-plan.md) · [squads](shards.md) · [a resize that lost its twin](a-resize-that-lost-a-replica.md) · [shares](a-share-for-each-shard.md) · [leaving old releases](leaving-old-releases-by-a-full-stop.md) · [zones](zones.md) · [a replica that does not gain](a-shortcut-to-the-other-replica.md) · [purging without a pause](purging-without-a-pause.md) · [leases on shadow views](leases-on-shadow-views.md) · [erasure](erasing-purged-values.md) · [what idle shards cost](empty-messages-between-shards.md) · [an emptied worker](an-emptied-worker.md) |
 | **Clients** | [the cost of input](gateway-input-cost.md) · [the cost of decoding](the-cost-of-decoding.md) · [lookups](lookups.md) · [subscribers pull](subscribers-pull.md) · [openings in pieces](openings-in-pieces.md) · [live queries](live-queries.md) · [a position names its answer](a-position-names-its-answer.md) · [transactions beside expiry](transactions-beside-expiry.md) · [signed tokens](signed-tokens.md) · [a crowd](a-crowd-of-clients.md) · [transactions](transactions-held-in-the-gateway.md) · [a request is one transaction](a-request-is-one-transaction.md) · [definitions and rows together](definitions-and-rows-commit-together.md) · [changing rows that were read](changing-rows-that-were-read.md) · [the console](console.md) · [Kafka](kafka.md) · [following Debezium](following-debezium.md) · [Debezium by evidence](debezium-by-evidence.md) · [PostgreSQL in and out](postgres-connectors.md) · [a source's server may have another history](postgres-source-history.md) · [sources never round](sources-never-round.md) · [archives](archives.md) · [final windows reach every sink](final-windows-reach-every-sink.md) · [holding rows while there is room](holding-rows-while-there-is-room.md) · [sessions that outlast their rows](sessions-that-outlast-their-rows.md) · [placing keys in partitions](placing-keys-in-partitions.md) · [tokens and roles](tokens-and-roles.md) · [TLS](tls.md) · [other users of the machine](other-users-of-the-machine.md) · [an attempt to break in](an-attempt-to-break-in.md) · [the cost of SQL](bounding-the-cost-of-sql.md) · [refused rows fail views](refused-rows-fail-views.md) · [reading files](reading-other-peoples-files.md) · [knowing a file](knowing-a-file.md) · [a failed load](a-failed-load-undoes-nothing.md) · [clients leave a silent gateway early](hedging.md) · [repeatable reads beside time](repeatable-reads-beside-time.md) · [savepoints](savepoints-are-copies.md) |
 | **Shipping** | [a shorter manual](a-shorter-manual.md) · [figures of earlier builds](figures-of-earlier-builds.md) · [packaging](packaging.md) · [a quick loop](a-quick-loop.md) · [one queue of tests](one-queue-of-tests.md) · [tests of large state](tests-of-large-state.md) · [failures that came and went](failures-that-came-and-went.md) · [an operator's tools](operating-tools.md) |
-| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [checking key groups and facts](checking-key-groups-and-facts.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) · [tests seen to fail](tests-seen-to-fail.md) · [where the manual promises less](where-the-manual-promises-less.md) · [tests without their fixes](tests-without-their-fixes.md) |
+| **Finding bugs** | [checking the promises](checking-the-promises.md) · [what the fixes cost](what-the-fixes-cost.md) · [edits to fault tests](edits-to-fault-tests.md) · [the oracle](oracle.md) · [checking key groups and facts](checking-key-groups-and-facts.md) · [the simulation](simulating-the-log.md) · [first faults](cluster-faults.md) · [what the fault suite found](faults-found.md) · [every campaign](fault-campaigns.md) · [verifying a view](verifying-a-view.md) · [breaking the key table](breaking-the-key-table.md) · [slabs and resting operators](breaking-slabs-and-pipelines.md) · [derived nodes, chains and walks](breaking-the-new-operators.md) · [infinities and new plans](breaking-infinities-and-new-plans.md) · [tests seen to fail](tests-seen-to-fail.md) · [where the manual promises less](where-the-manual-promises-less.md) · [tests without their fixes](tests-without-their-fixes.md) |
 
 ## Bugs
 
