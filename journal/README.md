@@ -8,7 +8,7 @@ the project has since replaced: [this table](words.md) translates them.
 
 | | |
 | --- | --- |
-| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [the whole day](the-whole-day.md) · [an eighth of the day](an-eighth-of-the-day.md) · [the short and the long job](the-short-and-the-long-job.md) · [old words and new](words.md) · [every measured run](measurements.md) |
+| **Start here** | [the model](the-model.md) · [the baseline](baseline.md) · [the benchmark](benchmark.md) · [a long run](a-long-run.md) · [the whole day](the-whole-day.md) · [an eighth of the day](an-eighth-of-the-day.md) · [the short and the long job](the-short-and-the-long-job.md) · [the last measurements](the-last-measurements.md) · [old words and new](words.md) · [every measured run](measurements.md) |
 | **SQL** | [a binder of our own](a-binder-of-our-own.md) · [no DataFusion](no-datafusion.md) · [scalars](scalars.md) · [untyped values](typing-untyped-values.md) · [limits of time](reading-limits-of-time.md) · [taking old rows again](taking-old-rows-again.md) · [subqueries](decorrelating-subqueries.md) · [the order of a subquery](inner-order.md) · [window functions](windows.md) · [recursion](recursion.md) · [a catalog in SQL](a-catalog-in-sql.md) · [other people's tools](other-peoples-tools.md) · [types and defaults](ordinary-types.md) · [more SQL from the same operators](more-sql-from-the-same-operators.md) · [a view's text is its definition](a-views-text-is-its-definition.md) · [a definition keeps its meaning](a-definition-keeps-its-meaning.md) · [a definition keeps its locale](a-definition-keeps-its-locale.md) · [whole rows follow their tables](whole-rows-follow-their-tables.md) · [infinity and NaN](infinity-and-nan.md) |
 | **Plans** | [families](families.md) · [shared expressions and thresholds](shared-expressions-and-thresholds.md) · [sharing and narrowing](sharing-and-narrowing.md) · [`now()`](planning-now.md) · [hot keys in joins](hot-keys-in-joins.md) · [a crowd of queries](a-crowd-of-queries.md) · [unread columns](unread-columns.md) · [dimensions are joined last](dimensions-are-joined-last.md) · [unseen queries](unseen-queries.md) · [winning back CPU](winning-back-cpu.md) · [plans follow from the catalog](plans-follow-from-the-catalog.md) · [adding a column](adding-a-column.md) · [altering lateness and retention](altering-lateness-and-retention.md) · [replacing a view](replacing-a-view.md) · [planning from statistics](planning-from-statistics.md) · [splitting the planner](splitting-the-planner.md) · [everyday numerics](everyday-numerics.md) · [errors of excluded rows](errors-of-excluded-rows.md) · [errors that travel](errors-that-travel-with-their-rows.md) · [regular expressions](regular-expressions-as-postgresql-reads-them.md) · [Unicode's cases and classes](unicode-case-and-classes.md) · [no copy under the same key](no-copy-under-the-same-key.md) · [rows in doubt of the clock](rows-in-doubt-of-the-clock.md) · [derive, and do not copy](derive-and-do-not-copy.md) · [groupings beside joins](groupings-beside-joins.md) · [queries that speak of every pair](quadratic-plans.md) · [resuming across that](resuming-across-a-replacement.md) · [skipping rows that fail](skipping-rows-that-fail.md) · [first rows, and panes through a join](first-rows-and-panes.md) · [the rare side of a self-join](the-rare-side-of-a-self-join.md) |
 | **The dataflow** | [arrangements](arrangements.md) · [keys in order](keys-in-order.md) · [hot state](hot-state.md) · [top-k](top-k.md) · [reading in order](reading-in-order.md) · [spilling](spilling.md) · [merging aside](merging-aside.md) · [runs by age](runs-by-age.md) · [state in files](state-in-files.md) · [one probe for all runs](one-probe-for-all-runs.md) · [self-expiring arrangements](self-expiring-arrangements.md) · [reusing warm blocks](reusing-warm-blocks.md) · [where the memory goes](where-the-memory-goes.md) · [bounded work](bounded-work.md) · [backfilling in slices](backfilling-in-slices.md) · [large views](large-views.md) · [bounded steps](bounded-steps.md) · [keeping the budget](keeping-the-budget.md) · [what delays a bystander](what-delays-a-bystander.md) · [scheduling by cost](scheduling-by-cost.md) · [expiry after an outage](expiry-after-an-outage.md) · [bounding the shard exchange](bounding-the-shard-exchange.md) · [tracking progress](progress-tracking.md) · [the length of a tick](tick-length.md) · [where a row waits](where-a-row-waits.md) · [partitions](partitions.md) · [seams for state](seams-for-state.md) · [counting work](counting-work.md) · [the key table](key-table.md) · [its earlier times](key-table-earlier-times.md) · [its images](key-table-images.md) · [its wiring](key-table-wiring.md) · [the key group](key-group.md) · [slabs: a stream stored once, cut by time](slabs.md) · [making the key table win](key-table-by-hash.md) · [keeping key tables within the budget](key-table-memory.md) · [what a tick costs besides its rows](cheap-ticks.md) · [among dozens of queries, light groupings run on a third of the workers](light-groupings.md) · [changing sums in place](groups-in-place.md) · [a shortlist for each group of a top-k](shortlists.md) · [windows, percentiles and band joins walk packed rows](walking-packed-rows.md) · [sweeping a table for its deadlines](sweeps.md) · [slabs in little memory](slabs-in-little-memory.md) · [one tree of reservations](one-tree-of-reservations.md) · [bundles of small changes](bundles-of-small-changes.md) · [costly operators](costly-operators.md) · [expiry in a key table, and its share of memory](key-table-expiry.md) · [mirroring the small input of a join](mirrored-dimensions.md) · [postponing the runs of an index that nobody probes](postponed-runs.md) · [ticks that reach an operator in parts](wide-ticks.md) · [a top-k keeps a reserve](reserves.md) · [keys without hints](keys-without-hints.md) · [the tick follows the load](the-tick-follows-the-load.md) · [misses in the cache](misses-in-the-cache.md) · [its bytes](the-bytes-of-a-key-group.md) · [a join that stores only unmatched rows](matched-rows.md) |
